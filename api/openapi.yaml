@@ -3081,7 +3081,7 @@ components:
         predicted:
           type: boolean
           title: predicted
-          description: 'Nobody has traced this route: it is put together from other paths'' detours.'
+          description: 'Nobody traced this route at the time in question: it is put together from other paths'' detours, or is an older trace.'
         hop_refs:
           type: array
           items:
@@ -3096,6 +3096,10 @@ components:
           description: |-
             On a predicted route: the TTLs at which a balancer picks among equal-cost hops, in order.
              On a path's latest measured route: the silent TTLs at which other paths have a reply between the same hops.
+        last_traced_at:
+          title: last_traced_at
+          description: 'On an event''s predicted old route that is the path''s own last trace: when that was. The path may have left it before the event.'
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
       title: Route
       additionalProperties: false
       description: Route is the hops that one path's flow crosses.

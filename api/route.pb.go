@@ -314,13 +314,15 @@ type Route struct {
 	Details []*Hop `protobuf:"bytes,5,rep,name=details,proto3" json:"details,omitempty"`
 	// The route changed during the trace, so no packet may have taken all of it.
 	Mixed bool `protobuf:"varint,6,opt,name=mixed,proto3" json:"mixed,omitempty"`
-	// Nobody has traced this route: it is put together from other paths' detours.
+	// Nobody traced this route at the time in question: it is put together from other paths' detours, or is an older trace.
 	Predicted bool `protobuf:"varint,7,opt,name=predicted,proto3" json:"predicted,omitempty"`
 	// Stands in for hops in a compact page: indexes into ListPathsResponse.hop_table.
 	HopRefs []uint32 `protobuf:"varint,8,rep,packed,name=hop_refs,json=hopRefs,proto3" json:"hop_refs,omitempty"`
 	// On a predicted route: the TTLs at which a balancer picks among equal-cost hops, in order.
 	// On a path's latest measured route: the silent TTLs at which other paths have a reply between the same hops.
-	Choices       []*Choice `protobuf:"bytes,9,rep,name=choices,proto3" json:"choices,omitempty"`
+	Choices []*Choice `protobuf:"bytes,9,rep,name=choices,proto3" json:"choices,omitempty"`
+	// On an event's predicted old route that is the path's own last trace: when that was. The path may have left it before the event.
+	LastTracedAt  *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=last_traced_at,json=lastTracedAt,proto3" json:"last_traced_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +416,13 @@ func (x *Route) GetHopRefs() []uint32 {
 func (x *Route) GetChoices() []*Choice {
 	if x != nil {
 		return x.Choices
+	}
+	return nil
+}
+
+func (x *Route) GetLastTracedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastTracedAt
 	}
 	return nil
 }
@@ -1840,7 +1849,7 @@ var File_changewatch_v1_route_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/route.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcf\x02\n" +
+	"\x1achangewatch/v1/route.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x91\x03\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04hops\x18\x01 \x03(\tR\x04hops\x12(\n" +
 	"\x04stop\x18\x02 \x01(\x0e2\x14.changewatch.v1.StopR\x04stop\x12\x1b\n" +
@@ -1851,7 +1860,9 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x05mixed\x18\x06 \x01(\bR\x05mixed\x12\x1c\n" +
 	"\tpredicted\x18\a \x01(\bR\tpredicted\x12\x19\n" +
 	"\bhop_refs\x18\b \x03(\rR\ahopRefs\x120\n" +
-	"\achoices\x18\t \x03(\v2\x16.changewatch.v1.ChoiceR\achoices\"Q\n" +
+	"\achoices\x18\t \x03(\v2\x16.changewatch.v1.ChoiceR\achoices\x12@\n" +
+	"\x0elast_traced_at\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\flastTracedAt\"Q\n" +
 	"\x06Choice\x12\x10\n" +
 	"\x03ttl\x18\x01 \x01(\rR\x03ttl\x12\x16\n" +
 	"\x06others\x18\x02 \x03(\tR\x06others\x12\x1d\n" +
@@ -2072,50 +2083,51 @@ var file_changewatch_v1_route_proto_depIdxs = []int32{
 	26, // 1: changewatch.v1.Route.measured_at:type_name -> google.protobuf.Timestamp
 	6,  // 2: changewatch.v1.Route.details:type_name -> changewatch.v1.Hop
 	5,  // 3: changewatch.v1.Route.choices:type_name -> changewatch.v1.Choice
-	1,  // 4: changewatch.v1.Hop.evidence:type_name -> changewatch.v1.Evidence
-	26, // 5: changewatch.v1.GetRouteRequest.at:type_name -> google.protobuf.Timestamp
-	26, // 6: changewatch.v1.GetRouteResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 7: changewatch.v1.GetRouteResponse.route:type_name -> changewatch.v1.Route
-	26, // 8: changewatch.v1.GetRouteResponse.checked_at:type_name -> google.protobuf.Timestamp
-	2,  // 9: changewatch.v1.GetRouteResponse.staleness:type_name -> changewatch.v1.Staleness
-	4,  // 10: changewatch.v1.GetRouteResponse.predicted:type_name -> changewatch.v1.Route
-	26, // 11: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
-	27, // 12: changewatch.v1.GetRouteResponse.watched:type_name -> changewatch.v1.Watched
-	4,  // 13: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
-	4,  // 14: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
-	7,  // 15: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
-	3,  // 16: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
-	22, // 17: changewatch.v1.Change.labels:type_name -> changewatch.v1.Change.LabelsEntry
-	26, // 18: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	26, // 19: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
-	26, // 20: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	10, // 21: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
-	26, // 22: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
-	27, // 23: changewatch.v1.GetHistoryResponse.watched:type_name -> changewatch.v1.Watched
-	26, // 24: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
-	26, // 25: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
-	26, // 26: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 27: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
-	4,  // 28: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
-	7,  // 29: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
-	27, // 30: changewatch.v1.DiffRoutesResponse.watched:type_name -> changewatch.v1.Watched
-	23, // 31: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
-	24, // 32: changewatch.v1.PathFilter.vantage_point_labels:type_name -> changewatch.v1.PathFilter.VantagePointLabelsEntry
-	26, // 33: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
-	26, // 34: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
-	15, // 35: changewatch.v1.ListChangesRequest.filter:type_name -> changewatch.v1.PathFilter
-	26, // 36: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
-	10, // 37: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
-	27, // 38: changewatch.v1.ListChangesResponse.watched:type_name -> changewatch.v1.Watched
-	4,  // 39: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
-	18, // 40: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
-	26, // 41: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
-	25, // 42: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	26, // 4: changewatch.v1.Route.last_traced_at:type_name -> google.protobuf.Timestamp
+	1,  // 5: changewatch.v1.Hop.evidence:type_name -> changewatch.v1.Evidence
+	26, // 6: changewatch.v1.GetRouteRequest.at:type_name -> google.protobuf.Timestamp
+	26, // 7: changewatch.v1.GetRouteResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 8: changewatch.v1.GetRouteResponse.route:type_name -> changewatch.v1.Route
+	26, // 9: changewatch.v1.GetRouteResponse.checked_at:type_name -> google.protobuf.Timestamp
+	2,  // 10: changewatch.v1.GetRouteResponse.staleness:type_name -> changewatch.v1.Staleness
+	4,  // 11: changewatch.v1.GetRouteResponse.predicted:type_name -> changewatch.v1.Route
+	26, // 12: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
+	27, // 13: changewatch.v1.GetRouteResponse.watched:type_name -> changewatch.v1.Watched
+	4,  // 14: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
+	4,  // 15: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
+	7,  // 16: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
+	3,  // 17: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
+	22, // 18: changewatch.v1.Change.labels:type_name -> changewatch.v1.Change.LabelsEntry
+	26, // 19: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	26, // 20: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	26, // 21: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	10, // 22: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
+	26, // 23: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
+	27, // 24: changewatch.v1.GetHistoryResponse.watched:type_name -> changewatch.v1.Watched
+	26, // 25: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
+	26, // 26: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
+	26, // 27: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 28: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
+	4,  // 29: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
+	7,  // 30: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
+	27, // 31: changewatch.v1.DiffRoutesResponse.watched:type_name -> changewatch.v1.Watched
+	23, // 32: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
+	24, // 33: changewatch.v1.PathFilter.vantage_point_labels:type_name -> changewatch.v1.PathFilter.VantagePointLabelsEntry
+	26, // 34: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
+	26, // 35: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
+	15, // 36: changewatch.v1.ListChangesRequest.filter:type_name -> changewatch.v1.PathFilter
+	26, // 37: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
+	10, // 38: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
+	27, // 39: changewatch.v1.ListChangesResponse.watched:type_name -> changewatch.v1.Watched
+	4,  // 40: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
+	18, // 41: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
+	26, // 42: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
+	25, // 43: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_route_proto_init() }

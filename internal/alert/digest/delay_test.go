@@ -58,3 +58,12 @@ func TestRoundTripsAreComparedOnlyOnEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowDetourIsToldThoughTheOldRouteIsInDoubt(t *testing.T) {
+	paths := retraced(30, time.Hour, "1.1=1 2.1=3 9.1=7", "1.1=1 3.1=37 9.1=41")
+	old := paths[0].GetOldRoute()
+	old.Predicted, old.MeasuredAt, old.LastTracedAt = true, nil, old.GetMeasuredAt()
+	if slower := describe(t, 600, paths...).GetAll().GetSlower().GetPaths(); slower != 600 {
+		t.Errorf("%d paths are slower", slower)
+	}
+}

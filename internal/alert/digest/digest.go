@@ -93,7 +93,7 @@ func Read(paths []*api.Path) (Sample, error) {
 		if m.old, err = wire.ParseTrace(p.GetOldRoute()); err != nil {
 			return nil, err
 		}
-		if m.known {
+		if m.old.At = wire.TracedAt(p.GetOldRoute()); m.known {
 			if m.new, err = wire.ParseTrace(p.GetNewRoute()); err != nil {
 				return nil, err
 			}

@@ -40,7 +40,7 @@ func (d *Desk) locate(ctx context.Context, paths []*api.Path, round *api.Event) 
 		case over != 0 && measured <= over && (!home || measured <= lastSign(round, p)):
 			found[p] = untraced(round, p, now)
 		// While its event lasts, the stored route of a path that was never traced is still the old one.
-		case over == 0 && (!now.GetCurrent() || measured <= wire.Time(p.GetOldRoute().GetMeasuredAt())),
+		case over == 0 && (!now.GetCurrent() || measured <= wire.TracedAt(p.GetOldRoute())),
 			digest.FadesAtBreak(hopsOf(p.GetOldRoute()), hopsOf(p.GetNewRoute()), hopsOf(now.GetRoute())):
 			found[p] = unsure
 		case home:
@@ -56,7 +56,7 @@ func (d *Desk) locate(ctx context.Context, paths []*api.Path, round *api.Event) 
 // which says only that no probe speaks against it.
 func untraced(round *api.Event, then, now *api.Path) whereabouts {
 	unopposed := now.GetCurrent() || now.GetStaleness() == api.Staleness_STALENESS_SUSPECTED
-	if undoneAt(round) != 0 && unopposed && wire.Time(now.GetRoute().GetMeasuredAt()) <= max(wire.Time(round.GetBeganAt())-1, wire.Time(then.GetOldRoute().GetMeasuredAt())) {
+	if undoneAt(round) != 0 && unopposed && wire.Time(now.GetRoute().GetMeasuredAt()) <= max(wire.Time(round.GetBeganAt())-1, wire.TracedAt(then.GetOldRoute())) {
 		return presumed
 	}
 	return unprobed

@@ -88,7 +88,7 @@ func (d *Desk) beyond(ctx context.Context, e *api.Event, earlier uint64, filter 
 		round, index := rounds[len(rounds)-1], map[place]int{}
 		req := &api.ListPathsRequest{EventId: round.GetId(), Round: round.GetRound(), States: reported, Filter: filter, Routes: true}
 		for i, p := range paths[:min(len(paths), mostNamed)] {
-			if wire.Time(p.GetOldRoute().GetMeasuredAt()) <= wire.Time(round.GetBeganAt()) {
+			if wire.TracedAt(p.GetOldRoute()) <= wire.Time(round.GetBeganAt()) {
 				req.Only = append(req.Only, &api.PathKey{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
 				index[placeOf(p)] = i
 			}

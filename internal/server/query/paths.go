@@ -322,6 +322,9 @@ func (l *lister) served(s shard.Served, before route.Route) *api.Route {
 	if r.Predicted = s.Evidence == shard.Predicted; r.Predicted && l.q.Details {
 		r.Details = predictedDetails(s, before, l.asns)
 	}
+	if r.Predicted {
+		r.MeasuredAt, r.LastTracedAt = nil, r.GetMeasuredAt()
+	}
 	for _, c := range s.Choices {
 		r.Choices = append(r.Choices, &api.Choice{Ttl: uint32(c.TTL), OtherRefs: l.refsOf(c.Others)})
 	}

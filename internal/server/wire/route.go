@@ -60,6 +60,11 @@ func Zones(zones []route.Zone) []*api.Zone {
 	return out
 }
 
+// TracedAt returns when a path was last traced on a route, measured or predicted, or zero if it never was.
+func TracedAt(r *api.Route) route.Time {
+	return max(Time(r.GetMeasuredAt()), Time(r.GetLastTracedAt()))
+}
+
 // ParseTrace reverses Route and Details.
 func ParseTrace(r *api.Route) (route.Trace, error) {
 	t := route.Trace{At: Time(r.GetMeasuredAt()), Mixed: r.GetMixed()}

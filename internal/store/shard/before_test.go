@@ -29,7 +29,7 @@ func TestAProbedPathKeepsTheRouteThatItHadWhenTheEventBegan(t *testing.T) {
 		Events: []EventUpdate{{ID: 2, Round: 1, Moves: []Move{f.moves(ledger.Changed, "x")}}},
 	})
 	e := &event.Event{ID: 2, Round: 1, FirstSeen: second(100), Began: second(100), Leads: []event.Lead{{Hop: c.Old.Hops[1]}, {Hop: c.New.Hops[1]}}}
-	f.want(f.served(e, &event.Event{ID: 1, Status: event.Open}), "changed: A E C x > -")
+	f.want(f.served(e, &event.Event{ID: 1, Status: event.Open}), "changed: A E C x? > -")
 }
 
 func TestAMoveThatWasRuledAReturnIsNotServedAsTheOldRoute(t *testing.T) {

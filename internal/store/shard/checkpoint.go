@@ -42,6 +42,7 @@ type head struct {
 	Origin    origin             `cbor:"71,keyasint,omitzero"`
 	Edited    uint64             `cbor:"31,keyasint,omitempty"`
 	Excluded  *roaring.Bitmap    `cbor:"60,keyasint,omitzero"`
+	Stirs     []stir             `cbor:"83,keyasint,omitempty"`
 }
 
 type varyingHop struct {
@@ -102,7 +103,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 	if !s.excluded.IsEmpty() {
 		h.Excluded = s.excluded
 	}
-	h.Origin = s.origin
+	h.Origin, h.Stirs = s.origin, s.cloneStirs()
 	h.Varying, h.Lost = listHops(s.varying), listHops(s.lost)
 	hops, dests := s.table.Numbered()
 	writes := []func(kv.Writer){captureAddrs(hopsPrefix, hops, s.saved.hops), captureAddrs(destsPrefix, dests, s.saved.dests), s.captureLedgers()}
@@ -236,7 +237,7 @@ func (s *State) load(value []byte) error {
 	if err != nil {
 		return err
 	}
-	s.clusterVersion = h.ClusterVersion
+	s.clusterVersion, s.stirs = h.ClusterVersion, h.Stirs
 	s.watermark, s.lastDay1, s.lastTime1, s.edited = h.Watermark, h.LastDay1, h.LastTime1, h.Edited
 	s.version, s.now, s.retainDays, s.days = h.Version, h.Now, h.RetainDays, h.Days
 	s.lastUndone, s.sweep, s.format1 = h.LastUndone, h.Sweep, h.Format1 || h.Format == 1

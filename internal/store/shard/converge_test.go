@@ -17,5 +17,5 @@ func TestALoopWhileAnEarlierEventConvergedIsNotALaterOnesMove(t *testing.T) {
 		{ID: 1, Round: 1, Moves: []Move{f.moves(ledger.Changed, "w")}},
 		{ID: 2, Round: 1, Began: second(30), Left: reached("C").Hops, Moves: []Move{f.moves(ledger.Changed, "w")}},
 	}})
-	f.want(f.served(&event.Event{ID: 2, Round: 1, FirstSeen: second(30), Began: second(30)}, first), "changed: A E C w > A E G w")
+	f.want(f.served(&event.Event{ID: 2, Round: 1, FirstSeen: second(30), Began: second(30)}, first), "changed: A E C w? > A E G w")
 }

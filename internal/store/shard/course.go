@@ -221,6 +221,7 @@ func (a *applier) tidy() {
 			vp.foldBatches(a.now)
 		}
 		a.forgetStrays()
+		a.forgetStirs()
 		for _, hops := range [...]map[SeenHop]route.Time{a.varying, a.lost} {
 			maps.DeleteFunc(hops, func(_ SeenHop, until route.Time) bool { return until <= a.now })
 		}

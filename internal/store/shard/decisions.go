@@ -64,6 +64,8 @@ type EventUpdate struct {
 	// Background goes with Undone, and says that the event was no incident. Its undo then doubts only the changes at its own paths and sites,
 	// where an incident's doubts every change since it began.
 	Background bool `cbor:"14,keyasint,omitempty"`
+	// Incident says that the event is no background change, so that it casts doubt on the old routes of later ones. It needs the second cluster version.
+	Incident bool `cbor:"83,keyasint,omitempty"`
 	// Joined goes with Undone, and has hops of the detours.
 	Joined []route.Addr `cbor:"64,keyasint,omitempty"`
 	// Into and IntoRound go with Merged. They name the round that takes over every path, with its state and proof.
@@ -140,6 +142,7 @@ func (a *applier) update(u *EventUpdate) {
 	l.revise(u, a.version)
 	l.began, l.background = cmp.Or(u.Began, l.began), u.Background
 	l.sites.add(u.Left, u.Holes)
+	a.noteStir(l, u.Incident, u.Detours)
 	for _, m := range u.Moves {
 		vp := a.VP(m.VP)
 		if vp == nil || m.Paths == nil || m.To >= ledger.States {

@@ -82,7 +82,7 @@ func TestSecondEventStartsFromTheFirstOnesPrediction(t *testing.T) {
 	f.decide(Decisions{Fates: []Fate{{c.Key, InEvent, 2}}, Events: []EventUpdate{{
 		ID: 2, Round: 1, Began: next.Began, Detours: detourOf("A E C x", "A F C x"), Moves: []Move{f.moves(ledger.Changed, "x y")},
 	}}})
-	f.want(f.served(next, first), "changed: A E C x > A F C x; changed: A E C y? > A F C y?")
+	f.want(f.served(next, first), "changed: A E C x? > A F C x; changed: A E C y? > A F C y?")
 	f.want(f.served(first, next), servedB+"pending: A B C w > -")
 	f.want(spell(f.Prediction(f.VP("vp"), f.dest("y")).Route), "A F C y")
 }

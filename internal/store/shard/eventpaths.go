@@ -22,7 +22,7 @@ const (
 	Predicted
 )
 
-// Served is a route with its evidence. A predicted one has no time and no details.
+// Served is a route with its evidence. A predicted one has a time and details only if it is an old trace of the path itself.
 type Served struct {
 	route.Trace
 	Evidence Evidence
@@ -121,6 +121,9 @@ func (m move) serve(vp *VantagePoint, d routeset.Dest, book *detour.Book) EventP
 
 func (m move) serveWith(guess guesser, vp *VantagePoint, d routeset.Dest, book *detour.Book) EventPath {
 	p := EventPath{Dest: d, State: m.state, Old: served(m.old), New: served(m.next)}
+	if m.doubted {
+		p.Old.Evidence = Predicted
+	}
 	if m.state == ledger.Changed {
 		p.Proof = m.seen
 	}
@@ -169,7 +172,7 @@ func (s *State) addDetails(vp *VantagePoint, paths []EventPath) error {
 	}
 	return s.timelines(vp, dests, reading{details: true}, func(_ routeset.Dest, line timeline) {
 		for _, r := range [...]*Served{&paths[0].Old, &paths[0].New} {
-			if p := line.at(r.At); p != nil && r.Evidence == Measured && p.Route.Equal(r.Route) {
+			if p := line.at(r.At); p != nil && r.At != 0 && p.Route.Equal(r.Route) {
 				r.Details = p.attested().Details
 			}
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -57,6 +58,9 @@ func (a *applier) closeLedger(l *EventLedger, status event.Status) {
 		a.endSuspicions(l, acc, status)
 	}
 	l.pin()
+	if st := a.openStir(l); st != nil {
+		st.Closed = a.now
+	}
 	a.finish(l, status)
 	a.origin.noteClosed(l)
 	if a.ended.add(l.roundID()); status == event.Merged {
@@ -319,8 +323,11 @@ func (v *VantagePoint) end(e ending) {
 	v.setCourse(d, c)
 }
 
+// doubtedMove is added to the stored state of a move whose old route is in doubt, from the second cluster version.
+const doubtedMove = 64
+
 func (v *VantagePoint) writeMove(w *blob.Writer, d routeset.Dest, m move) {
-	w.Uint(uint64(m.state))
+	w.Uint(uint64(m.state) + bitIf(m.doubted, doubtedMove))
 	writeProbe(w, m.seen)
 	for _, t := range [...]route.Trace{m.old, m.next} {
 		if w.Bool(known(t)); known(t) {
@@ -332,7 +339,11 @@ func (v *VantagePoint) writeMove(w *blob.Writer, d routeset.Dest, m move) {
 
 func (v *VantagePoint) readMove(record []byte, d routeset.Dest) (move, error) {
 	in := blob.NewReader(record)
-	m := move{state: ledger.State(in.Below(int(ledger.States))), seen: readProbe(&in)}
+	state := in.Below(doubtedMove + int(ledger.States))
+	m := move{state: ledger.State(state % doubtedMove), doubted: state >= doubtedMove, seen: readProbe(&in)}
+	if m.state >= ledger.States {
+		return move{}, fmt.Errorf("a stored move has the unknown state %d", state)
+	}
 	for _, t := range [...]*route.Trace{&m.old, &m.next} {
 		if in.Bool() {
 			t.At, t.Route = route.Time(in.Int()), v.readRoute(&in, d)

@@ -95,7 +95,7 @@ func (a *applier) attach(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap
 			continue // the probe shows only the earlier event's move
 		}
 		if p.via = l.withinReach(p.via, c[old]); p.via == nil {
-			p.via = a.guessOld(m, d, c, old)
+			p.via, p.doubted = a.judgeOld(m, d, c, old)
 		}
 		m.setProof(d, p)
 		if proven.Add(uint32(d)); m.State(d) != ledger.InferredChanged || p.seen.TTL != 0 && !vp.suspicions.has(d) {
@@ -258,9 +258,11 @@ func (a *applier) merge(from, to *EventLedger) {
 		a.handOver(from, to, acc.vp, paths)
 		a.repredict(to, acc.vp, passed)
 	}
-	for _, d := range from.Detours.All() {
+	detours := from.Detours.All()
+	for _, d := range detours {
 		to.Detours.Add(d)
 	}
+	a.noteStir(to, a.openStir(from) != nil, detours)
 	to.sites.add(from.sites.left, from.sites.holes)
 	to.revised = a.version
 }

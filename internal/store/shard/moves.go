@@ -23,6 +23,8 @@ type proof struct {
 	seen Doubt
 	// via is the old route if an earlier event had moved the path and nobody traced it there. It is a prediction.
 	via *route.Route
+	// doubted says that the path may have left its measured old route before the round.
+	doubted bool
 }
 
 func writeProbe(w *blob.Writer, x Doubt) {
@@ -42,7 +44,8 @@ func (acc *account) proof(d routeset.Dest) (p proof) {
 		return p
 	}
 	if in := blob.NewReader(acc.proofs.get(d)); in.More() {
-		if p.before, p.seen = route.Time(in.Int()), readProbe(&in); in.More() {
+		before := route.Time(in.Int()) // negative if it is doubted
+		if p.before, p.doubted, p.seen = max(before, -before), before < 0, readProbe(&in); in.More() {
 			p.via = new(acc.vp.readRoute(&in, d))
 		}
 	}
@@ -51,6 +54,9 @@ func (acc *account) proof(d routeset.Dest) (p proof) {
 
 func (acc *account) setProof(d routeset.Dest, p proof) {
 	w := make(blob.Writer, 0, 32)
+	if p.doubted {
+		p.before = -p.before
+	}
 	w.Int(int64(p.before))
 	if writeProbe(&w, p.seen); p.via != nil {
 		acc.vp.writeRoute(&w, d, *p.via)
@@ -268,6 +274,8 @@ type move struct {
 	state ledger.State
 	// old has no hops if the path had no route, and no time if it is a prediction.
 	old route.Trace
+	// doubted says that the path may have left that trace before the round, so that clients get it as a prediction.
+	doubted bool
 	// next has no hops if the path was not traced on its new route, and no time if that was in an earlier round.
 	next route.Trace
 	// seen is the proof, or else a check that disagreed. It may be zero.
@@ -350,7 +358,7 @@ func (l *EventLedger) withinReach(via *route.Route, measured leg) *route.Route {
 // move also returns the path's course, and the indexes of its old and new routes there.
 func (m mover) move(d routeset.Dest) (mv move, c course, old, next int) {
 	l, p := m.ledger, m.proof(d)
-	c, mv.state, mv.seen = m.vp.course(d), m.State(d), p.seen
+	c, mv.state, mv.seen, mv.doubted = m.vp.course(d), m.State(d), p.seen, p.doubted
 	old = l.oldLeg(c, p)
 	next = l.newLeg(c, old, p)
 	if c[old].at == 0 {

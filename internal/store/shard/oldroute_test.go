@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
@@ -9,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/route/routetest"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
 // open opens a round whose site is one hop.
@@ -41,7 +44,7 @@ func TestAChangeThatWasTakenForACorrectionCanStillBeAMove(t *testing.T) {
 		f.decide(Decisions{Fates: []Fate{{f.trace(hops, 11).Change.Key, Correction, 0}}})
 	}
 	e := f.open(1, 10, "B", f.moves(ledger.Changed, "x y"))
-	f.want(f.served(e), "changed: A B C x > A E C x; inferred_changed: A B C y > -")
+	f.want(f.served(e), "changed: A B C x > A E C x; inferred_changed: A B C y? > -")
 }
 
 // leftBehind returns a shard in which an undone event has left x on a route, where it was last traced at second 95.
@@ -60,14 +63,14 @@ func TestARouteThatAnUndoneEventLeftBehindIsTheNextOnesOldRoute(t *testing.T) {
 		f := leftBehind(t, r)
 		f.checkIn(probe.Admitted, "x", 2, "E", 101)
 		e := f.open(2, 100, "B", f.moves(ledger.Changed, "x"))
-		f.want(f.served(e), "changed: "+hops+" > -")
+		f.want(f.served(e), "changed: "+hops+"? > -")
 		f.decide(Decisions{Fates: []Fate{{f.trace("A E C x", 103).Change.Key, Undo, 1}}})
-		f.want(f.served(e), "changed: "+hops+" > A E C x")
+		f.want(f.served(e), "changed: "+hops+"? > A E C x")
 	}
 }
 
 func TestAnUndoneDetourThatWasTracedBeforeARoundIsNotItsNewRoute(t *testing.T) {
-	for want, r := range map[string]route.Route{"A": refused("A"), "A B C x": reached("A F C x")} {
+	for want, r := range map[string]route.Route{"A?": refused("A"), "A B C x": reached("A F C x")} {
 		f := leftBehind(t, r)
 		f.want(f.served(f.open(2, 100, "B", f.moves(ledger.InferredChanged, "x"))), "inferred_changed: "+want+" > -")
 	}
@@ -129,14 +132,14 @@ func TestAReturnThatAwaitsItsFateIsNoProofAndNoNewRoute(t *testing.T) {
 	f.check("x", 2, "F", 31)
 	proven := f.open(2, 30, "E", f.moves(ledger.Changed, "x"))
 	f.trace("A B C x", 50)
-	f.want(f.served(proven), "changed: A E C x > -")
+	f.want(f.served(proven), "changed: A E C x? > -")
 
 	f, _ = failB(t)
 	claimed := f.open(2, 30, "E", f.moves(ledger.Changed, "x"))
 	back := f.trace("A B C x", 50).Change
-	f.want(f.served(claimed), "inferred_changed: A E C x > -")
+	f.want(f.served(claimed), "inferred_changed: A E C x? > -")
 	f.decide(Decisions{Fates: []Fate{{back.Key, InEvent, 2}}, Events: []EventUpdate{{ID: 2, Round: 1, Moves: []Move{f.moves(ledger.Changed, "x")}}}})
-	f.want(f.served(claimed), "changed: A E C x > A B C x")
+	f.want(f.served(claimed), "changed: A E C x? > A B C x")
 }
 
 func TestAPathThatALaterEventSentBackKeepsItsNewRoute(t *testing.T) {
@@ -156,7 +159,7 @@ func TestAReturnIsNoNewRouteThoughItsCheckWasTheProof(t *testing.T) {
 	f.check("x", 2, "B", 49)
 	e := f.open(2, 30, "E", f.moves(ledger.Changed, "x"))
 	f.decide(Decisions{Fates: []Fate{{f.trace("A B C x", 50).Change.Key, Undo, 1}}})
-	f.want(f.served(e), "changed: A E C x > -")
+	f.want(f.served(e), "changed: A E C x? > -")
 }
 
 func TestAnUndoneDetourIsNotTheOldRouteOfAPathThatBrokeJustBeforeTheRound(t *testing.T) {
@@ -203,4 +206,76 @@ func TestADetourThatFormat1SawUndoneIsNoOldRoute(t *testing.T) {
 	f.apply(Entry{Version: roster.SecondVersion})
 	f.update(EventUpdate{ID: 7, Round: 2, Began: second(100), Left: reached("B").Hops, Moves: []Move{f.moves(ledger.InferredChanged, "x")}})
 	f.want(f.served(&event.Event{ID: 7, Round: 2}), "inferred_changed: A B x? > -")
+}
+
+// nearB returns a shard in which an event has moved x off B, and has not found that z and w, or v, may have moved too.
+func nearB(t *testing.T, incident bool) *fixture {
+	f := newFixture(t)
+	f.load("vp", "A B C x", "A G D z", "A G D w", "H G D v")
+	f.trace("A E C x", 10)
+	f.update(EventUpdate{ID: 1, Round: 1, Began: second(10), Detours: detourOf("A B C x", "A E C x")})
+	f.update(EventUpdate{ID: 1, Round: 1, Incident: incident, Moves: []Move{f.moves(ledger.Changed, "x")}})
+	return f
+}
+
+func (f *fixture) failD() *event.Event {
+	f.check("z", 3, "F", 201)
+	return f.open(2, 200, "D", f.moves(ledger.Changed, "z"), f.moves(ledger.InferredChanged, "w v"))
+}
+
+func TestARouteThatAnotherIncidentCameNearIsNoMeasuredOldRoute(t *testing.T) {
+	const doubted = "changed: A G D z? > -; inferred_changed: A G D w? > -; inferred_changed: H G D v > -"
+	for _, c := range []struct {
+		incident bool
+		undone   int
+		doubt    string
+	}{{true, 0, "?"}, {true, 190, "?"}, {true, 100, ""}, {false, 0, ""}} {
+		f, want := nearB(t, c.incident), strings.ReplaceAll(doubted, "?", c.doubt)
+		if c.undone != 0 {
+			f.undo(1, 1, c.undone)
+		}
+		f.restart()
+		e := f.failD()
+		f.want(f.served(e), want)
+		f.restart()
+		f.undo(2, 1, 300)
+		f.want(f.served(e), want)
+	}
+}
+
+func TestWhatAnIncidentFindsLaterRevisesNoClosedRound(t *testing.T) {
+	f := nearB(t, true)
+	e := f.failD()
+	f.frozenAtOnce = 0
+	f.undo(2, 1, 300)
+	closed := f.served(e)
+	f.update(EventUpdate{ID: 1, Round: 1, Detours: detourOf("H B C x", "H E C x")})
+	f.want(f.served(e), closed)
+}
+
+func TestADoubtedOldRouteKeepsItsTime(t *testing.T) {
+	f := nearB(t, true)
+	f.trace("A G D w", 5)
+	f.failD()
+	f.undo(2, 1, 300)
+	var old Served
+	f.ok(f.EventPaths(EventView{Ledger: f.Event(2)}, f.VP("vp"), []routeset.Dest{f.dest("w")}, func(p EventPath) { old = p.Old }))
+	f.want(old.Evidence == Predicted && old.At == second(5), "true")
+}
+
+func BenchmarkARouteThatNoIncidentCameNear(b *testing.B) {
+	for _, incidents := range []int{0, 1, 30} {
+		b.Run(fmt.Sprint(incidents), func(b *testing.B) {
+			s, l, g := New(), &EventLedger{began: second(100)}, &leg{route: reached("A B C D E F G H A B C D E F x")}
+			for i := range incidents {
+				s.stirs = append(s.stirs, stir{Event: event.ID(i + 1), Began: second(10), Hops: map[route.Addr]route.Time{}})
+				for n := range mostStirred {
+					s.stirs[i].Hops[route.Addr{1, byte(n), byte(n >> 8)}] = second(10)
+				}
+			}
+			for b.Loop() {
+				s.stirred(l, g)
+			}
+		})
+	}
 }
