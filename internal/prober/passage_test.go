@@ -122,3 +122,16 @@ func TestAProberWithNoOrdersSaysThatItIsIdle(t *testing.T) {
 		t.Error("it is still idle")
 	}
 }
+
+func TestAProberTellsOfAnIdleSpellThatIsOver(t *testing.T) {
+	w := newWorld(t, along(path("A B Z")))
+	if w.watch(path("A B Z"), 1); w.lastRequest().Idled != 0 {
+		t.Error("its start was taken for one")
+	}
+	began := w.lastRequest().Now
+	w.run(probe.NoticeWithin + time.Second)
+	w.watch(path("A B Z"), 1)
+	if r := w.lastRequest(); r.Idle || r.Idled <= began || r.Idled > began.Add(probe.NoticeWithin) {
+		t.Errorf("it says that it became idle after %v, and that it is so now: %v", r.Idled.Sub(began), r.Idle)
+	}
+}

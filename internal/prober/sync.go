@@ -18,6 +18,8 @@ const (
 	calmSync   = 200 * time.Millisecond
 	// maxResults is how many results fill a request, so that a long spool does not make one too slow to succeed.
 	maxResults = 4096
+	// idleNews is how long an idle spell is told of. A leader that has heard nothing for so long has a gap in any case.
+	idleNews = 2 * probe.NoticeWithin
 )
 
 // outbox holds results from when they are made until the cluster has saved them.
@@ -70,7 +72,10 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	req.Backlog, req.Problem, req.Sent = c.backlog, c.problem, c.spent
 	req.Warning, req.Blind = c.sight.verdict(now)
 	req.Severed = c.sight.severed()
-	req.CutOff, req.Idle = c.sight.isolated(), c.active == 0 || now-c.active >= probe.NoticeWithin
+	req.CutOff, req.Idle = c.sight.isolated(), c.idle(now)
+	if c.idled != 0 && now-c.idled < idleNews {
+		req.Idled = req.Now.Add(c.idled - now)
+	}
 	if o.wantInHand {
 		req.InHand = c.inHand(req.Now)
 	}
@@ -81,6 +86,8 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	o.urgent, o.hurry = false, false
 	return req
 }
+
+func (c *Core) idle(now lease.Mono) bool { return c.active == 0 || now-c.active >= probe.NoticeWithin }
 
 // Accept takes in the answer to a Request, even a late or repeated one.
 func (c *Core) Accept(now lease.Mono, r *probe.SyncReply) {

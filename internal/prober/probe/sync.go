@@ -107,6 +107,8 @@ type SyncRequest struct {
 	Unreached []string `cbor:"46,keyasint,omitempty"`
 	// WantServers asks for SyncReply.Servers.
 	WantServers bool `cbor:"47,keyasint,omitempty"`
+	// Idled is when it last became Idle, if that was lately and it has sent again. No call may have got through in between.
+	Idled route.Time `cbor:"52,keyasint,omitempty"`
 }
 
 // About is what a prober says of itself, for operators to read.

@@ -7,7 +7,6 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -163,15 +162,7 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 	if !p.adopted && (call.Epoch == epoch || call.Now.Sub(now.Time) <= lease.MaxAhead) {
 		e.Now = max(e.Now, call.Now)
 	}
-	// A call may have waited long in a socket, so it vouches only for the moment when it was made,
-	// and only once the prober has set its clock by this leader's.
-	if call.Now != 0 && call.Term == l.cfg.Term {
-		heard := shard.Heard{VP: call.VP, At: min(call.Now, e.Now), Doing: l.doing(call)}
-		if l.state.Follows(roster.SecondVersion) {
-			heard.Severed, heard.Sourceless = call.Severed, l.sourceless(call)
-		}
-		e.Heard = append(e.Heard, heard)
-	}
+	e.Heard = l.hear(e.Heard, e.Now, call)
 	return epoch
 }
 

@@ -1,13 +1,44 @@
 package lead
 
 import (
+	"time"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 	"changewatch.dev/changewatch/internal/store/watched"
 )
+
+// punctual is how soon one call follows another that was answered.
+const punctual = time.Second
+
+// hear appends what a call says of its prober's watching. The tray must be locked.
+// A call may have waited long in a socket, so it vouches only for the moment when it was made,
+// and only once the prober has set its clock by this leader's.
+func (l *Leader) hear(all []shard.Heard, now route.Time, call *probe.SyncRequest) []shard.Heard {
+	if call.Now == 0 || call.Term != l.cfg.Term {
+		return all
+	}
+	heard := shard.Heard{VP: call.VP, At: min(call.Now, now), Doing: l.doing(call)}
+	if l.state.Follows(roster.SecondVersion) {
+		heard.Severed, heard.Sourceless = call.Severed, l.sourceless(call)
+	}
+	if vp := l.state.VP(call.VP); vp != nil && !vp.Stops.Unheard(heard.At) {
+		switch {
+		case vp.Stops.Unheard(now) && heard.At.Sub(vp.Stops.Reported) > punctual:
+			return all // it would split the silence into two that are each too short to count
+		case vp.Stops.Doing == watched.Watching && vp.Stops.Reported < call.Idled:
+			idle := heard
+			idle.At, idle.Doing = min(call.Idled, heard.At), watched.Idle
+			all = append(all, idle)
+		}
+	}
+	return append(all, heard)
+}
 
 // doing returns what a call shows its prober to be doing. The tray must be locked.
 func (l *Leader) doing(call *probe.SyncRequest) watched.Reason {

@@ -3,6 +3,7 @@ package lead
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/replica/roster"
@@ -25,5 +26,44 @@ func TestRoutesOfAnIPVersionWithoutASourceAreNotWatched(t *testing.T) {
 		if (stops.Side(v4).Doing == watched.Blind) != blind || (stops.Sides != nil) != blind || (problem != "") != blind {
 			t.Errorf("with %+v the stops are %+v, and the problem is %q", about, stops, problem)
 		}
+	}
+}
+
+// watchedForLong returns a prober whose routes are all current.
+func watchedForLong(t *testing.T) (*cluster, *caller, *shard.VantagePoint) {
+	c, p := newCluster(t), newCaller(1, "a")
+	for c.mono < 2*watched.UnheardAfter {
+		p.sync(c)
+	}
+	return c, p, c.state.VP("vp")
+}
+
+func TestACallThatWaitedOutAStandstillDoesNotHideIt(t *testing.T) {
+	c, p, vp := watchedForLong(t)
+	stopped := vp.Stops.Reported
+	c.mono += 6 * time.Second
+	waiting := p.request(c)
+	c.mono += 5 * time.Second
+	if p.accept(c, c.round(waiting)[0]); vp.Staleness(0, c.now().Time) != shard.Unheard {
+		t.Error("a call from 5 s ago made the routes current again")
+	}
+	p.sync(c)
+	if gap := vp.Stops.Gaps[len(vp.Stops.Gaps)-1]; gap.From != stopped || gap.To.Sub(stopped) < 11*time.Second || !vp.JustResumed(0) {
+		t.Errorf("the stops are %+v", vp.Stops)
+	}
+}
+
+func TestAnIdleSpellBetweenTwoCallsIsAGap(t *testing.T) {
+	c, p, vp := watchedForLong(t)
+	lastProbe := c.now().Time.Add(time.Second)
+	c.mono += 8 * time.Second
+	resumed := c.now().Time
+	for range 5 {
+		req := p.request(c)
+		req.Idled = lastProbe.Add(probe.NoticeWithin)
+		p.accept(c, c.round(req)[0])
+	}
+	if gap := vp.Stops.Gaps[len(vp.Stops.Gaps)-1]; gap.Reason != watched.Idle || gap.From > lastProbe || gap.To != resumed || !vp.JustResumed(0) {
+		t.Errorf("the stops are %+v", vp.Stops)
 	}
 }

@@ -21,7 +21,7 @@ func (s *Stops) ReportSides(at route.Time, cutOff, blind probe.IPVersions) {
 		} else if blind&(probe.IPv4<<i) != 0 {
 			doing = Blind
 		}
-		if at.Sub(side.Reported) >= UnheardAfter { // that gap is the whole vantage point's
+		if side.Unheard(at) { // that gap is the whole vantage point's
 			side.Reported = at
 		}
 		side.Report(at, doing)

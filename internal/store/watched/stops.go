@@ -34,12 +34,15 @@ func (s *Stops) Begin(first, last route.Time) {
 	s.add(Gap{From: first, To: last, Reason: Unrecorded})
 }
 
+// Unheard reports whether the prober's silence up to a time is long enough to be a gap.
+func (s *Stops) Unheard(at route.Time) bool { return at.Sub(s.Reported) >= UnheardAfter }
+
 // Report notes what the prober was doing at a time.
 func (s *Stops) Report(at route.Time, doing Reason) {
 	if at < s.Reported {
 		return
 	}
-	if at.Sub(s.Reported) >= UnheardAfter {
+	if s.Unheard(at) {
 		s.add(Gap{From: s.Reported, To: at, Reason: Offline})
 	} else if s.Doing != Watching {
 		s.add(Gap{From: s.Reported, To: at, Reason: s.Doing})
