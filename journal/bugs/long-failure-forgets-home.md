@@ -14,5 +14,5 @@ A state "settled but remembered" was weighed: the shard drops a closed round's o
 **Tests.** `TestALongFailureIsUndoneByItsRepairAndTheNextIsItsNextRound`, `TestALongOutageWhosePathsWereNeverTracedStaysOneEvent` and `TestAFailureThatStaysOpenPagesOnceForEachRound`.
 Two older tests wanted `settled` at 30 minutes, and now want it after a day.
 
-**Cost.** An open event's memory is held 48 times as long, which has not been measured at full size. A failure of over a day still has the bug.
+**Cost.** An open event's memory is held 48 times as long, which has not been measured at full size. A failure of over a day still has the bug, [for 30 minutes after its repair](settled-failure-inverted.md).
 A planned move that empties one link for good looks like that link's failure. If it falls back within the day, that is an undo, and does not page.

@@ -159,6 +159,8 @@ func TestANewPoolCarriesOnFromTheEventsAlone(t *testing.T) {
 	d.pass(event.SettleAfter)
 	d.want(t, 1, event.Open)
 	d.pass(event.HomeKeptFor)
+	d.want(t, 1, event.Open)
+	d.look(0, 4, 0, 1)
 	d.want(t, 1, event.Settled)
 }
 
@@ -252,4 +254,16 @@ func TestAShownEventIsNoEchoOfOneThatGoesOnOrIsFarSmaller(t *testing.T) {
 			t.Errorf("%s: it is %s, shown at %v; want %s", name, e.Status, e.Opened, c.want)
 		}
 	}
+}
+
+func TestAFailureWhosePathsCannotBeAskedSettlesAfterAFurtherDayOfProbing(t *testing.T) {
+	d := newDesk()
+	d.sight(false, emptied, pool.Votes{})
+	d.look(0, 4, 0, 1)
+	d.pass(event.HomeKeptFor)
+	for range event.HomeKeptFor/time.Second - 1 {
+		d.want(t, 1, event.Open)
+		d.pass(time.Second)
+	}
+	d.want(t, 1, event.Settled)
 }

@@ -20,6 +20,9 @@ type Pool struct {
 	pool    Grouper
 	// broken stays set if a call panics, which may have left pool half changed.
 	broken bool
+	// unread is the latest of the earlier pools' events that has yet to be recalled, and earlier picks among them.
+	unread  event.ID
+	earlier catalog.Sieve
 }
 
 // NewPool takes over the catalog, to which every entry of earlier pools that will ever commit must have been applied.
@@ -32,11 +35,20 @@ func NewPool(strategy Strategy, shards int, cat *catalog.State, now route.Time) 
 	}
 	asOf := func(a route.Addr) route.ASN { return p.origins.Load().Of(a) }
 	p.pool = ownPool{pool.New(pool.Config{Shards: shards, ASOf: asOf}, resumable(cat, now), book.LastID(), now)}
+	p.unread, p.earlier = book.LastID(), catalog.Sieve{Since: now.Add(-pool.SettledKept), Foreground: true}
 	return p
 }
 
 // Brief quickly takes what is new in the catalog, which must be held still.
-func (p *Pool) Brief(cat *catalog.State) { p.origins.Store(cat.Origins()) }
+func (p *Pool) Brief(cat *catalog.State) {
+	p.origins.Store(cat.Origins())
+	if own, ok := p.pool.(ownPool); ok && p.unread != 0 {
+		if events, next, err := cat.List(p.earlier, p.unread); err == nil { // or else the next call reads them
+			p.unread = next
+			p.with(func() { own.Recall(events...) })
+		}
+	}
+}
 
 func (p *Pool) with(f func()) {
 	p.mu.Lock()

@@ -1,0 +1,79 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+)
+
+// SettledKept is how long after an event has settled the way back from it is known for that.
+const SettledKept = 7 * 24 * time.Hour
+
+// overdue is what has been seen of a failure since it was old enough to settle.
+type overdue struct {
+	// away is by how many the looks that found a path away outnumber the others.
+	away int
+	// probing is for how long some vantage point has been at work.
+	probing time.Duration
+}
+
+// settled reports whether an event has lasted so long that its routes are the new normal.
+// One that an outage kept from being shown is first given time to find its paths.
+func (p *Pool) settled(now route.Time, f *file) bool {
+	age := now.Sub(f.Began)
+	if f.Status != event.Open || age < event.SettleAfter || now.Sub(f.Opened) < grouping {
+		return false
+	}
+	// The loss of a new link is a failure, and must not pass for an undo. Nor must that of a mended one.
+	if f.failure = f.failure || !f.Background && !f.cause.Drawn(); !f.failure || f.wayBack {
+		return true
+	}
+	if age < event.HomeKeptFor {
+		return false
+	}
+	// It may have been mended while nobody watched, so its paths must be seen away still, unless they can no longer be asked.
+	if p.whole().vantages > 0 {
+		f.overdue.probing += min(now.Sub(cmp.Or(p.decided, now)), absentAfter)
+	}
+	return f.overdue.away >= enough/3 || f.overdue.probing >= event.HomeKeptFor
+}
+
+// Recall takes in events that were shown, in any order, and keeps those that settled by age.
+func (p *Pool) Recall(events ...*event.Event) {
+	for _, e := range events {
+		i, known := slices.BinarySearchFunc(p.lasted, e.ID, func(o *event.Event, id event.ID) int { return cmp.Compare(o.ID, id) })
+		if !known && e.Status == event.Settled && e.Opened != 0 && !e.Background && e.Closed.Sub(e.Began) >= event.SettleAfter {
+			p.lasted = slices.Insert(p.lasted, i, e)
+		}
+	}
+}
+
+// findWaysBack marks the events that undo a settled one. That may have been a failure or a planned move, so neither route is known to be home.
+func (p *Pool) findWaysBack(now route.Time) {
+	p.lasted = slices.DeleteFunc(p.lasted, func(e *event.Event) bool { return now.Sub(e.Closed) > SettledKept })
+	for _, f := range p.files {
+		f.wayBack = f.Status == event.Open && f.failure && slices.ContainsFunc(p.lasted, func(o *event.Event) bool {
+			return o.Began < f.Began && retraces(f.Example, o.Example) && (o.Closed.Sub(o.Began) >= event.HomeKeptFor || !mayBeDrawn(o))
+		})
+	}
+}
+
+// retraces reports whether one change got through by a hop that another had left, and from where that had gone or broken off.
+func retraces(back, out event.Sighting) bool {
+	swapped := func(left, joined event.Sighting) bool {
+		return slices.ContainsFunc(left.Old.Hops, func(hop route.Addr) bool {
+			same := hop.Answers() && (!hop.Local() || left.VP == joined.VP)
+			return same && !left.New.Crosses(hop) && joined.New.Crosses(hop) && !joined.Old.Crosses(hop)
+		})
+	}
+	return !back.New.Stop.Broken() && swapped(out, back) && (swapped(back, out) || out.New.Stop.Broken() && back.Old.Stop != route.Reached)
+}
+
+// mayBeDrawn reports whether an event took paths off several links, as a new link does. Release 0.3.0 settled failures as soon as those.
+func mayBeDrawn(e *event.Event) bool {
+	apart := slices.ContainsFunc(e.Leads, func(l event.Lead) bool { return !e.Example.Old.Crosses(l.Hop) })
+	return apart && !e.Example.New.Stop.Broken() && (e.Cause.Kind != event.RouterCause || !e.Cause.Sure)
+}
