@@ -18,8 +18,17 @@ const (
 	rerouted
 	dark
 	home
+	// lastDark is dark when last seen, by a vantage point that has since ceased to watch.
+	lastDark
 	lots
 )
+
+func (l lot) unseen() lot {
+	if l == dark {
+		return lastDark
+	}
+	return unknown
+}
 
 // turn is a path's lot from a time on, or as it was seen then.
 type turn struct {
@@ -215,8 +224,10 @@ func (m *move) freeFrom(at route.Time) route.Time {
 	return at
 }
 
-func (m *move) heldAt(at route.Time) bool {
-	return slices.ContainsFunc(m.holds, func(h Stretch) bool { return h.From <= at && (h.To == 0 || at < h.To) })
+func (m *move) heldAt(at route.Time) bool { return covers(m.holds, at) }
+
+func covers(stretches []Stretch, at route.Time) bool {
+	return slices.ContainsFunc(stretches, func(h Stretch) bool { return h.From <= at && (h.To == 0 || at < h.To) })
 }
 
 // sumUp has the path count by the end of its course, and notes whether it had an outage.
@@ -269,10 +280,12 @@ func (s Sample) AtWorst() {
 type Phase struct {
 	From                    route.Time
 	Rerouted, Dark, Unknown uint32
+	// LastDark are unknown too: they were dark when their vantage point ceased to watch.
+	LastDark uint32
 }
 
-// Phases returns the harm to so many paths over time, to the second.
-func (s Sample) Phases(paths uint32) []Phase {
+// Phases returns the harm to so many paths over time, to the second. That of a path is not known while its vantage point is not watching.
+func (s Sample) Phases(paths uint32, unwatched map[route.VP][]Stretch) []Phase {
 	if len(s) == 0 {
 		return []Phase{{Unknown: paths}}
 	}
@@ -287,7 +300,10 @@ func (s Sample) Phases(paths uint32) []Phase {
 		for _, t := range m.course {
 			times = append(times, t.at)
 		}
-		for _, h := range m.holds {
+		lapses := slices.DeleteFunc(slices.Clone(unwatched[m.vp]), func(l Stretch) bool {
+			return len(times) == 0 || l.To != 0 && l.To <= times[0] || m.closed != 0 && l.From >= m.closed
+		})
+		for _, h := range slices.Concat(m.holds, lapses) {
 			times = append(times, h.From, max(h.From, h.To))
 		}
 		slices.Sort(times)
@@ -306,6 +322,9 @@ func (s Sample) Phases(paths uint32) []Phase {
 			if next > 0 && !m.heldAt(at) {
 				now = m.course[next-1].lot
 			}
+			if now != home && covers(lapses, at) {
+				now = now.unseen()
+			}
 			add(turn{at, was}, -share(&s[i]))
 			add(turn{at, now}, share(&s[i]))
 			was = now
@@ -320,7 +339,7 @@ func (s Sample) Phases(paths uint32) []Phase {
 		}
 		n[c.lot] += c.by
 		p := &phases[len(phases)-1]
-		p.Rerouted, p.Dark, p.Unknown = whole(n[rerouted]), whole(n[dark]), whole(n[unknown])
+		p.Rerouted, p.Dark, p.Unknown, p.LastDark = whole(n[rerouted]), whole(n[dark]), whole(n[unknown]), whole(n[lastDark])
 	}
 	return phases
 }

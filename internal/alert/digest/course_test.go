@@ -145,7 +145,7 @@ func TestHarmHasACourseInTime(t *testing.T) {
 			}
 			sample, _ := Read(s.paths)
 			sample.Follow(s.Round)
-			toll := Span{second(0), second(180), time.Minute, nil}.Toll("", []Spell{{Phases: sample.Phases(100)}})
+			toll := Span{second(0), second(180), time.Minute}.Toll("", []Spell{{Phases: sample.Phases(100, nil)}})
 			if got := sample.Impact(100).GetUnreachable(); got != want || math.Abs(toll.DarkPathMinutes-c.darkMinutes) > 0.01 {
 				t.Errorf("%s, closed %v: %d unreachable and %.1f dark path-minutes, want %d and %.0f", name, closed != 0, got, toll.DarkPathMinutes, want, c.darkMinutes)
 			}
@@ -171,6 +171,6 @@ func BenchmarkFollow(b *testing.B) {
 	for b.Loop() {
 		sample := append(Sample{}, read...)
 		sample.Follow(s.Round)
-		sample.Phases(3_000_000)
+		sample.Phases(3_000_000, nil)
 	}
 }

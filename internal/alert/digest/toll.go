@@ -23,8 +23,6 @@ type Spell struct {
 type Span struct {
 	Since, Until route.Time
 	Step         time.Duration
-	// Unwatched are the times in it, in order, at which none of the paths was watched.
-	Unwatched []Stretch
 }
 
 // SpanOf picks a round step, of which there are 60 at most.
@@ -33,10 +31,10 @@ func SpanOf(since, until route.Time) Span {
 	least := until.Sub(since) / mostSteps
 	for _, minutes := range []time.Duration{1, 5, 15, 30, 60, 180, 360, 720} {
 		if minutes*time.Minute >= least {
-			return Span{since, until, minutes * time.Minute, nil}
+			return Span{since, until, minutes * time.Minute}
 		}
 	}
-	return Span{since, until, (least + day - 1).Truncate(day), nil}
+	return Span{since, until, (least + day - 1).Truncate(day)}
 }
 
 // Toll adds up the parts of some spells that lie in the span.
@@ -49,7 +47,7 @@ func (s Span) Toll(name string, spells []Spell) *api.Toll {
 		to := min(cmp.Or(spell.To, s.Until), s.Until)
 		for _, p := range slices.Backward(spell.Phases) {
 			if p.From = max(p.From, spell.From, s.Since); p.From < to {
-				parts, to = append(parts, s.watchedOf(part{p, to})...), p.From
+				parts, to = append(parts, part{p, to}), p.From
 			}
 		}
 		t.Estimated = t.Estimated || spell.Estimated
@@ -67,7 +65,7 @@ func (s Span) Toll(name string, spells []Spell) *api.Toll {
 	for _, p := range parts {
 		rerouted.add(s, p.From, p.to, p.Rerouted)
 		dark.add(s, p.From, p.to, p.Dark)
-		t.UnknownPathMinutes += float64(p.Unknown) * p.to.Sub(p.From).Minutes()
+		t.UnknownPathMinutes += float64(p.Unknown+p.LastDark) * p.to.Sub(p.From).Minutes()
 	}
 	t.Events, t.Flaps = uint32(len(events)), uint32(len(spells)-len(events))
 	t.ReroutedMinutes, t.ReroutedPathMinutes, t.DarkMinutes, t.DarkPathMinutes = rerouted.minutes, rerouted.pathMinutes, dark.minutes, dark.pathMinutes
@@ -80,23 +78,12 @@ type part struct {
 	to route.Time
 }
 
-// watchedOf splits a part where nobody watched. What became of its paths then is not known.
-func (s Span) watchedOf(p part) (parts []part) {
-	for _, gap := range s.Unwatched {
-		if from, to := max(gap.From, p.From), min(gap.To, p.to); from < to {
-			parts = append(parts, part{p.Phase, from}, part{Phase{From: from, Unknown: p.Rerouted + p.Dark + p.Unknown}, to})
-			p.From = to
-		}
-	}
-	return append(parts, p)
-}
-
 // NormalFrom stops counting the paths that get through at a time, when their new routes have become the normal ones.
 func (s *Spell) NormalFrom(at route.Time) {
 	phases := slices.Clone(s.Phases)
 	i, _ := slices.BinarySearchFunc(phases, at, func(p Phase, at route.Time) int { return cmp.Compare(p.From, at) })
 	if i > 0 {
-		phases = slices.Insert(phases, i, Phase{From: at, Dark: phases[i-1].Dark})
+		phases = slices.Insert(phases, i, Phase{From: at, Dark: phases[i-1].Dark, LastDark: phases[i-1].LastDark})
 	}
 	for ; i < len(phases); i++ {
 		phases[i].Rerouted, phases[i].Unknown = 0, 0

@@ -22,7 +22,7 @@ func TestAPathIsNotDarkWhileItIsRemoved(t *testing.T) {
 	}
 	sample.Follow(s.Round)
 	want := []Phase{{From: second(0), Dark: 25}, {From: second(60), Dark: 2}, {From: second(300), Dark: 5}}
-	if got := sample.Phases(25); !slices.Equal(got, want) || sample.Impact(25).GetUnreachable() != 5 {
+	if got := sample.Phases(25, nil); !slices.Equal(got, want) || sample.Impact(25).GetUnreachable() != 5 {
 		t.Errorf("the phases are %v, and the impact is %v", got, sample.Impact(25))
 	}
 	if most, relieved := sample.AtMost(); most.Impact(25).GetUnreachable() != 5 || !relieved {

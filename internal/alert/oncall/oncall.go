@@ -21,6 +21,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 const (
@@ -45,6 +46,8 @@ type Host interface {
 
 	// Trails returns the traces that paths had between two times, of which the second may be zero. It has none while an upgrade rolls.
 	Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error)
+	// Lapses returns the times since some moment in which the vantage points of some paths measured nothing.
+	Lapses(ctx context.Context, of *api.PathFilter, since route.Time) (map[route.VP][]watched.Lapse, error)
 	Crossing(context.Context, border.Place, func(*api.Cause) bool, *api.GetImpactRequest) (*api.GetImpactResponse, error)
 	// Silent returns the shards that cannot be read now, and Without a Host whose answers lack their paths.
 	Silent(context.Context) []int

@@ -18,6 +18,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 // scene is a cluster with one event at most and perhaps an earlier one, and a clock that the test moves. A watcher looks at it each second.
@@ -43,6 +44,7 @@ type stage struct {
 	// Each vantage point has a shard to itself. Reading a silent one fails, unless it is omitted.
 	silent    []int
 	upgrading bool
+	lapses    map[route.VP][]watched.Lapse
 	probing   []*api.VantagePoint
 	// committing puts entries in an order, as a log does.
 	committing sync.Mutex
@@ -63,6 +65,10 @@ func (s *scene) Probing(context.Context) (vps []*api.VantagePoint, _ error) {
 		}
 	}
 	return vps, nil
+}
+
+func (s *scene) Lapses(context.Context, *api.PathFilter, route.Time) (map[route.VP][]watched.Lapse, error) {
+	return s.lapses, nil
 }
 
 func (s *scene) Without(shards []int) Host { return &scene{s.stage, shards} }

@@ -101,7 +101,7 @@ func (d *Desk) GetSummary(ctx context.Context, req *api.GetSummaryRequest) (*api
 		return nil, err
 	}
 	defer done()
-	res.Watched, span.Unwatched = first.GetWatched(), unwatched(first.GetWatched())
+	res.Watched = first.GetWatched()
 	res.All, res.Rows = tolls(span, rounds, req.GetBy())
 	if top := int(cmp.Or(req.GetTop(), usualRows)); len(res.Rows) > top {
 		res.Rows, res.MoreRows = res.Rows[:top], uint32(len(res.Rows)-top)
@@ -109,16 +109,25 @@ func (d *Desk) GetSummary(ctx context.Context, req *api.GetSummaryRequest) (*api
 	return res, nil
 }
 
-// unwatched returns the long gaps that all the paths shared. A short one, as of a failover, does not put an outage in doubt.
-func unwatched(w *api.Watched) (gaps []digest.Stretch) {
-	for _, g := range w.GetGaps() {
-		gap := digest.Stretch{From: wire.Time(g.GetSince()), To: wire.Time(g.GetUntil())}
-		stopped := g.GetReason() == api.GapReason_GAP_REASON_OFFLINE || g.GetReason() == api.GapReason_GAP_REASON_PAUSED
-		if stopped && g.GetPaths() == w.GetPaths() && !g.GetInPart() && gap.To.Sub(gap.From) > time.Minute {
-			gaps = append(gaps, gap)
+// longLapses returns those that some rounds' paths may have had. A short one, as of a failover, does not put an outage in doubt.
+func (d *Desk) longLapses(ctx context.Context, rounds []pastRound, vp string, now route.Time) (map[route.VP][]digest.Stretch, error) {
+	since := now
+	for _, r := range rounds {
+		since = min(since, wire.Time(r.GetBeganAt()))
+	}
+	lapses, err := d.host.Lapses(ctx, &api.PathFilter{VantagePoint: vp}, since.Add(-time.Minute))
+	long := map[route.VP][]digest.Stretch{}
+	for vp, its := range lapses {
+		for _, l := range its {
+			if l.To.Sub(l.From) > time.Minute {
+				long[vp] = append(long[vp], digest.Stretch(l))
+			}
+		}
+		if last := len(long[vp]) - 1; last >= 0 && long[vp][last].To >= now {
+			long[vp][last].To = 0 // it goes on, and the answer is kept for a while
 		}
 	}
-	return gaps
+	return long, err
 }
 
 func (d *Desk) roundsOfSpan(ctx context.Context, search *api.ListEventsRequest) (rounds []pastRound, err error) {
@@ -163,6 +172,7 @@ func (d *Desk) addHarms(ctx context.Context, rounds []pastRound, req *api.GetSum
 		return err
 	}
 	question := sha256.Sum256(fmt.Appendf(nil, "%v %q %x", req.GetBy() == api.Grouping_GROUPING_LABEL, req.GetLabelKey(), asked.filter))
+	var unwatched map[route.VP][]digest.Stretch
 	var held atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(effectsAtOnce)
@@ -181,8 +191,13 @@ func (d *Desk) addHarms(ctx context.Context, rounds []pastRound, req *api.GetSum
 			left++
 			continue
 		}
+		if begun == 1 {
+			if unwatched, err = d.longLapses(ctx, rounds, req.GetFilter().GetVantagePoint(), now); err != nil {
+				return err
+			}
+		}
 		group.Go(func() (err error) {
-			if r.roundHarm, err = d.harmOf(ctx, key, r.Round, req); r.GetClosedAt() == nil || now.Sub(wire.Time(r.GetClosedAt())) < keepClosedEffect {
+			if r.roundHarm, err = d.harmOf(ctx, key, r.Round, req, unwatched); r.GetClosedAt() == nil || now.Sub(wire.Time(r.GetClosedAt())) < keepClosedEffect {
 				r.expires = time.Now().Add(2 * keepOpenEffect)
 			}
 			if err == nil {
@@ -200,7 +215,7 @@ func (d *Desk) addHarms(ctx context.Context, rounds []pastRound, req *api.GetSum
 	return refuse(connect.CodeResourceExhausted, "%d of %d rounds are still to be read: ask again", left, len(rounds))
 }
 
-func (d *Desk) harmOf(ctx context.Context, key harmKey, r *api.Round, req *api.GetSummaryRequest) (h roundHarm, err error) {
+func (d *Desk) harmOf(ctx context.Context, key harmKey, r *api.Round, req *api.GetSummaryRequest, unwatched map[route.VP][]digest.Stretch) (h roundHarm, err error) {
 	if r.Presence != nil {
 		req = proto.CloneOf(req)
 		req.Filter.Asn = 0
@@ -208,7 +223,7 @@ func (d *Desk) harmOf(ctx context.Context, key harmKey, r *api.Round, req *api.G
 	e := inRound(key.event, r)
 	sample, _, err := d.sampleInTime(ctx, e, req.GetFilter(), false)
 	spellOf := func(s digest.Sample, n uint32) digest.Spell {
-		return digest.Spell{Paths: n, Phases: s.Phases(n), Estimated: !s.Traced(n)}
+		return digest.Spell{Paths: n, Phases: s.Phases(n, unwatched), Estimated: !s.Traced(n)}
 	}
 	if h.all = spellOf(sample, key.paths); err == nil && req.GetBy() == api.Grouping_GROUPING_LABEL {
 		var res *api.GetEventResponse

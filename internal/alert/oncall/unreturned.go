@@ -55,7 +55,11 @@ func (d *Desk) unreturnedOfWindow(ctx context.Context, req *api.ListUnreturnedRe
 	} else if req.GetPageToken() != "" {
 		return nil, refuse(connect.CodeInvalidArgument, "the page token did not come from this kind of call")
 	}
-	err = d.eachUnreturned(ctx, w.Plan.Is, from, func(p *api.Path) bool {
+	missed, err := d.unseenOf(ctx, w.Plan.Is)
+	if err != nil {
+		return nil, err
+	}
+	err = d.eachUnreturned(ctx, work{Window: w.Plan.Is, unseen: missed}, from, func(p *api.Path) bool {
 		if len(res.Paths) == int(cmp.Or(req.GetPageSize(), 1000)) {
 			res.NextPageToken = wire.PlaceOf(p).Token()
 			return false
@@ -69,11 +73,19 @@ func (d *Desk) unreturnedOfWindow(ctx context.Context, req *api.ListUnreturnedRe
 // mostNamed is how many paths one call may name or list.
 const mostNamed = 10_000
 
-// eachUnreturned visits the paths that a window's events moved and that are not known to be back, from a place on.
+// work is a window, with what each vantage point may have missed of it.
+type work struct {
+	*api.Window
+	unseen map[string]unseen
+	// brief leaves out all but a few of each one's unseen paths.
+	brief bool
+}
+
+// eachUnreturned visits the paths that a window's work moved, or may have, and that are not known to be back, from a place on.
 //
 // That an event is still open does not settle it. After 30 minutes a detour becomes the normal route, and the way back
 // is then an event of its own. So each path's route before its first event is compared with its latest.
-func (d *Desk) eachUnreturned(ctx context.Context, w *api.Window, from place, visit func(*api.Path) bool) error {
+func (d *Desk) eachUnreturned(ctx context.Context, w work, from place, visit func(*api.Path) bool) error {
 	events, err := d.lasting(ctx, w)
 	if err != nil {
 		return err
@@ -82,20 +94,20 @@ func (d *Desk) eachUnreturned(ctx context.Context, w *api.Window, from place, vi
 		if vp < from.vp {
 			continue
 		}
-		moved, err := d.moved(ctx, vp, events[vp])
+		paths, err := d.moved(ctx, w, vp, events[vp])
+		if err == nil {
+			_, err = d.locate(ctx, slices.Collect(maps.Values(paths)), nil)
+		}
 		if err != nil {
 			return err
 		}
-		paths := slices.SortedFunc(maps.Values(moved), func(a, b *api.Path) int { return cmp.Compare(a.GetDestination(), b.GetDestination()) })
-		paths = slices.DeleteFunc(paths, func(p *api.Path) bool { return vp == from.vp && p.GetDestination() < from.dest })
-		for some := range slices.Chunk(paths, 1000) {
-			if _, err := d.locate(ctx, some, nil); err != nil {
-				return err
-			}
-			for _, p := range some {
-				if !sameWay(p.GetOldRoute(), p.GetNewRoute()) && !visit(p) {
-					return nil
-				}
+		maps.DeleteFunc(paths, func(_ string, p *api.Path) bool { return sameWay(p.GetOldRoute(), p.GetNewRoute()) })
+		if err := d.addUnseen(ctx, w.unseen[vp], w.brief, paths); err != nil {
+			return err
+		}
+		for _, dest := range slices.Sorted(maps.Keys(paths)) {
+			if (vp != from.vp || dest >= from.dest) && !visit(paths[dest]) {
+				return nil
 			}
 		}
 	}
@@ -103,21 +115,18 @@ func (d *Desk) eachUnreturned(ctx context.Context, w *api.Window, from place, vi
 }
 
 // lasting returns, for each vantage point, the rounds of the window's events that may have left paths there on other routes, oldest first.
-func (d *Desk) lasting(ctx context.Context, w *api.Window) (map[string][]*api.Event, error) {
+func (d *Desk) lasting(ctx context.Context, w work) (map[string][]*api.Event, error) {
 	events, err := d.allEvents(ctx, &api.ListEventsRequest{Since: w.GetStart(), Until: w.GetEnd(), MinPaths: 1})
 	if err != nil {
 		return nil, err
 	}
-	var rounds []*api.Event
-	for _, e := range events {
-		if _, covered := slices.BinarySearch(w.GetEventIds(), e.GetId()); covered {
-			rounds = append(rounds, roundsOf(e)...)
-		}
-	}
-	slices.SortFunc(rounds, func(a, b *api.Event) int { return cmp.Compare(wire.Time(a.GetBeganAt()), wire.Time(b.GetBeganAt())) })
+	events = slices.DeleteFunc(events, func(e *api.Event) bool {
+		_, covered := slices.BinarySearch(w.GetEventIds(), e.GetId())
+		return !covered
+	})
 	byVP := map[string][]*api.Event{}
-	for _, e := range rounds {
-		if began := wire.Time(e.GetBeganAt()); began < wire.Time(w.GetStart()) || w.GetEnd() != nil && began >= wire.Time(w.GetEnd()) {
+	for _, e := range allRounds(events) {
+		if wire.Time(e.GetBeganAt()) < wire.Time(w.GetStart()) || w.precedes(e) {
 			continue
 		}
 		names, err := d.vantagePointsOf(ctx, e)
@@ -128,7 +137,35 @@ func (d *Desk) lasting(ctx context.Context, w *api.Window) (map[string][]*api.Ev
 			byVP[vp] = append(byVP[vp], e)
 		}
 	}
-	return byVP, nil
+	return byVP, d.addLate(ctx, w, byVP)
+}
+
+// addLate adds the vantage points that missed a window's end, with the rounds that they found as they caught up.
+// Those are dated after the window, and page like any other, but may well be its work.
+func (d *Desk) addLate(ctx context.Context, w work, byVP map[string][]*api.Event) error {
+	for vp, u := range w.unseen {
+		filter := &api.PathFilter{VantagePoint: vp}
+		events, err := d.allEvents(ctx, &api.ListEventsRequest{Since: w.GetEnd(), Until: wire.Stamp(max(u.until, wire.Time(w.GetEnd())+1)), Filter: filter, MinPaths: 1, NoBackground: true})
+		if err != nil {
+			return err
+		}
+		late := slices.DeleteFunc(allRounds(events), func(e *api.Event) bool { return !w.precedes(e) || wire.Time(e.GetBeganAt()) >= u.until })
+		byVP[vp] = append(byVP[vp], late...)
+	}
+	return nil
+}
+
+func (w work) precedes(e *api.Event) bool {
+	return w.GetEnd() != nil && wire.Time(e.GetBeganAt()) >= wire.Time(w.GetEnd())
+}
+
+// allRounds returns those of some events, oldest first.
+func allRounds(events []*api.Event) (rounds []*api.Event) {
+	for _, e := range events {
+		rounds = append(rounds, roundsOf(e)...)
+	}
+	slices.SortFunc(rounds, func(a, b *api.Event) int { return cmp.Compare(wire.Time(a.GetBeganAt()), wire.Time(b.GetBeganAt())) })
+	return rounds
 }
 
 // roundsOf returns an event as it stood at the end of each earlier round, and as it is.
@@ -144,10 +181,13 @@ func roundsOf(e *api.Event) (rounds []*api.Event) {
 }
 
 // moved returns a vantage point's paths by destination, each with the old route of its first event and the new of its last.
-func (d *Desk) moved(ctx context.Context, vp string, events []*api.Event) (map[string]*api.Path, error) {
+func (d *Desk) moved(ctx context.Context, w work, vp string, events []*api.Event) (map[string]*api.Path, error) {
 	paths := map[string]*api.Path{}
 	for _, e := range events {
 		req := &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: reported, Filter: &api.PathFilter{VantagePoint: vp}, Routes: true}
+		if w.precedes(e) {
+			req.Through = w.unseen[vp].through
+		}
 		var its []*api.Path
 		err := d.eachPath(ctx, req, func(p *api.Path) { its = append(its, p) })
 		if err == nil && undoneAt(e) != 0 {

@@ -52,7 +52,7 @@ func (longWork) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.Li
 
 func TestPathsAreBackOnlyOnTheirRoutesFromBeforeTheWork(t *testing.T) {
 	var got []string
-	err := (&Desk{host: longWork{}}).eachUnreturned(t.Context(), &api.Window{EventIds: []uint64{1, 2}}, place{}, func(p *api.Path) bool {
+	err := (&Desk{host: longWork{}}).eachUnreturned(t.Context(), work{Window: &api.Window{EventIds: []uint64{1, 2}}}, place{}, func(p *api.Path) bool {
 		got = append(got, p.Destination)
 		return true
 	})

@@ -117,9 +117,14 @@ func (r *reckoner) step(ctx context.Context) error {
 			continue
 		}
 		first, awaited := w.Plan.Is.GetAftermath() == nil, 0
-		aftermath, err := r.aftermath(ctx, w.Plan.Is, func(unprobed []*api.Path) {
+		missed, err := r.unseenOf(ctx, w.Plan.Is)
+		if err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		aftermath, err := r.aftermath(ctx, work{w.Plan.Is, missed, true}, func(unprobed []*api.Path) {
 			if _, ends := w.Alarm(); first || now < ends {
-				awaited += len(unprobed)
+				awaited += max(len(unprobed), int(missed[unprobed[0].GetVantagePoint()].paths))
 				r.summons.call("window "+name, unprobed, mostSummoned)
 			}
 		})
@@ -146,9 +151,9 @@ func (r *reckoner) step(ctx context.Context) error {
 }
 
 // aftermath hands those that await a trace to summon, a vantage point's at a time.
-func (d *Desk) aftermath(ctx context.Context, w *api.Window, summon func([]*api.Path)) (*api.Aftermath, error) {
+func (d *Desk) aftermath(ctx context.Context, w work, summon func([]*api.Path)) (*api.Aftermath, error) {
 	const examples = 20
-	out := &api.Aftermath{}
+	out, visited := &api.Aftermath{}, map[string]uint32{}
 	var unprobed []*api.Path
 	flush := func(next string) {
 		if len(unprobed) > 0 && unprobed[0].GetVantagePoint() != next {
@@ -161,10 +166,14 @@ func (d *Desk) aftermath(ctx context.Context, w *api.Window, summon func([]*api.
 		if flush(p.GetVantagePoint()); p.Current != nil && !p.GetCurrent() {
 			unprobed = append(unprobed, p)
 		}
+		visited[p.GetVantagePoint()]++
 		if out.Paths++; len(out.Examples) < examples {
 			out.Examples = append(out.Examples, &api.PathKey{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
 		}
 		return true
 	})
+	for vp, u := range w.unseen {
+		out.Paths += u.paths - min(visited[vp], u.paths)
+	}
 	return out, err
 }

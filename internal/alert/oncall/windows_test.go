@@ -10,6 +10,8 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 func (s *scene) plan(w *api.Window) error {
@@ -142,5 +144,27 @@ func TestAWindowsEndIsToldWithinAMinuteThoughItsTracesAreStillAwaited(t *testing
 			t.Fatal(err)
 		}
 		s.expect(want)
+	}
+}
+
+func TestAWindowThatNobodyWatchedGivesNoAllClear(t *testing.T) {
+	for resumed, kinds := range map[time.Duration]string{5 * time.Second: "window_ended", 2 * time.Minute: "window_ended paths_back"} {
+		s := newScene(t)
+		s.move("ams", 20, s.way(2, 4, 99), s.way(2, 4, 99))
+		s.event = nil
+		if err := s.plan(&api.Window{Hops: []string{"192.0.2.4"}}); err != nil {
+			t.Fatal(err)
+		}
+		s.skip(time.Hour)
+		s.lapses = map[route.VP][]watched.Lapse{"ams": {{From: s.now.Add(-time.Minute), To: s.now.Add(resumed)}}}
+		for range 180 {
+			s.run(time.Second)
+			if err := (&reckoner{Desk: s.watcher.Desk}).step(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if notices := s.expect(kinds); int(notices[0].GetWindow().GetAftermath().GetPaths()) != 20*(len(notices)-1) {
+			t.Errorf("with probing resumed after %v: %s", resumed, notices[0].GetSummary())
+		}
 	}
 }

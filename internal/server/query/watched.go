@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -78,6 +79,28 @@ func (a *answer) watchedAfter(kept route.Time, f filter, since, until route.Time
 	res := watchedMessage(since, until, all)
 	res.StandIn = f.standInName
 	return res, nil
+}
+
+// Lapses returns the times since some moment in which each vantage point with paths that pass a filter measured nothing.
+func (s *Service) Lapses(ctx context.Context, of *api.PathFilter, since route.Time) (map[route.VP][]watched.Lapse, error) {
+	a := s.begin(ctx)
+	f, err := a.parseFilter(of)
+	if err != nil {
+		return nil, err
+	}
+	parts, err := watchedOp.askAll(a, a.shardsOf(f.VP), &watchedQuestion{f, since, s.store.Now()})
+	if err != nil {
+		return nil, err
+	}
+	lapses := map[route.VP][]watched.Lapse{}
+	for _, part := range parts {
+		for _, vp := range *part {
+			if its := watched.Lapses(vp.Losses); its != nil {
+				lapses[vp.Name] = its
+			}
+		}
+	}
+	return lapses, nil
 }
 
 func (vp *watchedVP) cutBefore(at route.Time) {
