@@ -14,6 +14,7 @@ var issues = map[string]show{
 	"other-cause-next-round":   goTest("internal/plan/pool", "TestACutBeyondALinkThatHadFailedIsAnotherEvent"),
 	"rationed-refusal-changes": goTest("internal/plan", "TestEveryPathBehindRationedRefusalsEndsAtTheirRouter"),
 	"old-edit-taken-for-list":  goTest("internal/store/catalog", "TestAListLeavesARowThatWasAlsoAddedByHandBeforeTheUpgrade"),
+	"relapse-after-settling":   goTest("internal/plan", "TestAFailureSoonAfterTheRepairOfASettledOneIsAnEvent"),
 	"security-limits":          goTest("internal/server/auth/gate", "TestACopyOfAStandingTokenDoesNotDisplaceASilentProber"),
 	"one-cause-two-events":     goTest("internal/lab/eval", "Test(ALinkThatFailsSlowlyIsOneEvent|OneLinksFailureIsOneEventOnASmallBudget)"),
 	"work-pages-on-a-guess":    goTest("internal/alert/oncall", "TestWorkThatIsTakenForTheLinkBeforeItDoesNotPage"),
