@@ -12,7 +12,7 @@ The same tester saw that FRR 8.4 sends nothing when a neighbour is deconfigured.
 
 **A regression.** A second model found that after a real FRR's neighbour reset, one prefix that kept changing had every sync refused: any update put off the pause. Now only a prefix that the table has not named before does. The table's size would not do, since withdrawals during its arrival would hide its growth. Prefixes are marked by a hash, in 256 KB at most for each table. A table with no End-of-RIB that gains a prefix every 2 s still waits out the 10 minutes.
 
-**A stall.** By reading, one pause of 2 s ended a table for good, so a lost packet or a paused server left the rest unguarded. Now a new prefix reopens it. A stalled connection also tends to leave half a message, since TCP's segments ignore their bounds, and that counts as more to come. What is left is a sync during a stall between two messages. Waiting for End-of-RIB there was not built: FRR sent none after a neighbour's reset, and syncs would be refused for minutes.
+**A stall.** By reading, one pause of 2 s ended a table for good, so a lost packet or a paused server left the rest unguarded. Now a new prefix reopens it. A stalled connection also tends to leave half a message, since TCP's segments ignore their bounds, and that counts as more to come. At first it did so after an End-of-RIB too, and a dead connection held up syncs. What is left is a sync during a stall between two messages. Waiting for End-of-RIB there was not built: FRR sent none after a neighbour's reset, and syncs would be refused for minutes.
 
 **Test.** `TestATableIsWholeAtItsEndOrAPause`, `TestATableThatStallsInsideAMessageIsNotWhole`.
 

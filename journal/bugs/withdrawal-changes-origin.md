@@ -8,6 +8,8 @@
 
 **Fix.** The record also has the withdrawn prefixes that hold others' destinations, and the own prefixes that syncs brought. The first keep their origin for `--keep`. Holding all of them for a day would have left a customer under a hijacker's or a scrubber's AS long after that had ended, so those whose destinations all answer are let go after 10 minutes.
 
+**What failed.** A second model found three faults in the first fix. Own space that a sync had seen stayed the sync's though the operator then loaded it; the turn now carries a word that a load resets. A prefix was kept once for its target, and again for its origin. And a held prefix took the traffic of the one around it.
+
 **Test.** Those in `bgpsync/origins_test.go`.
 
 **Cost.** Up to four lookups for each destination in a sync. Own prefixes that a sync of 0.3.0 brought look like the operator's entries, and stay until the origins are loaded again.

@@ -76,6 +76,7 @@ func TestABlankCellAmongSpacesMovesNoOther(t *testing.T) {
 	const head = "address      customer  weight\n198.18.0.1   Zürich    5\n"
 	for row, refused := range map[string]bool{
 		"198.19.0.1             900": true, `198.19.0.1   ""        900`: false, "198.19.0.1   Acme": false, "198.19.0.1 Acme": false, "2001:db8:1:2::1    Acme": false,
+		`198.19.0.1   "A B C"   900`: false, `198.19.0.1             "9 0"`: true, "198.19.0.1   \"A Corp\"  9\n198.19.0.2   B         9": false,
 	} {
 		if _, err := parseDestinations([]byte(head + row)); (err != nil) != refused {
 			t.Errorf("%s: %v", row, err)
@@ -89,6 +90,8 @@ func TestABlankCellAmongSpacesMovesNoOther(t *testing.T) {
 func TestACommentWithACommaIsRefusedOnlyWhereACellMayBeLost(t *testing.T) {
 	for text, refused := range map[string]bool{
 		"198.18.7.0/24,abuse,old\n198.18.8.0/24,legal # asked for, ticket 5": false,
+		"from,note,to\n198.19.10.0,Shop # 5,198.19.10.255":                   true,
+		"198.19.7.7,abuse,\n198.19.8.0,Shop # 5,24":                          true,
 		"address,who,length\n198.18.8.0,Shop # 5,24":                         true,
 	} {
 		if _, err := parseExclusions([]byte(text)); (err != nil) != refused {

@@ -1,6 +1,7 @@
 package lists
 
 import (
+	"cmp"
 	"errors"
 	"regexp"
 	"slices"
@@ -8,15 +9,19 @@ import (
 	"unicode/utf8"
 )
 
-var (
-	errCellsInComment = errors.New("this may be a comment or more cells: put the cell with the # in quotes, or the comment on a line of its own")
-	errBlankCell      = errors.New(`a cell seems to be left blank, which spaces cannot show: write it as "", or separate the cells with commas`)
-)
+var errBlankCell = errors.New(`a cell seems to be left blank, which spaces cannot show: write it as "", or separate the cells with commas`)
+
+// commentError has the further cells that a row has if its comment is none.
+type commentError struct{ cells []string }
+
+func (*commentError) Error() string {
+	return "this may be a comment or more cells: put the cell with the # in quotes, or the comment on a line of its own"
+}
 
 // doubts finds the lines whose text shows that their cells may be others than they seem. It must be called before eachRecord.
 func (s *sheet) doubts(widest int) map[int]error {
 	if s.separator == ' ' {
-		return s.blankCells(widest)
+		return s.blankCells()
 	}
 	return s.cellsAmongComments(widest)
 }
@@ -26,7 +31,7 @@ var quoted = regexp.MustCompile(`"[^"]*"`)
 // cellsAmongComments finds the comments that may be the rest of their rows, as in "Shop # 5,100": the table has room for their cells.
 func (s *sheet) cellsAmongComments(widest int) map[int]error {
 	gaps := func(text string) int { return strings.Count(quoted.ReplaceAllString(text, ""), string(s.separator)) }
-	doubts, most := map[int]error{}, widest-1
+	doubts, most, nearest := map[int]error{}, widest-1, ""
 	for _, line := range s.lines {
 		cells := split(line, s.separator)
 		if len(s.comments) == 0 || s.key.inRow(cells) {
@@ -35,36 +40,42 @@ func (s *sheet) cellsAmongComments(widest int) map[int]error {
 		if names := columnNames(cells); knownName(names) || slices.ContainsFunc(names, isAddressName) { // a title's commas make no room
 			most = max(most, gaps(line))
 		}
+		nearest = cmp.Or(line, nearest)
 	}
+	most = max(most, gaps(nearest))
 	for _, c := range s.comments {
 		kept := s.lines[c.line-1]
 		cells := split(kept, s.separator)
 		if kept != "" && !isPrefix(cells[len(cells)-1]) && gaps(c.text) > 0 && gaps(kept)+gaps(c.text) <= most {
-			doubts[c.line] = errCellsInComment
+			doubts[c.line] = &commentError{split(c.text, s.separator)[1:]}
 		}
 	}
 	return doubts
 }
 
-var word = regexp.MustCompile(`\S+`)
+var word = regexp.MustCompile(`"[^"]*"\S*|\S+`)
+
+func wordsIn(line string) int {
+	if strings.Contains(line, `"`) {
+		return len(word.FindAllStringIndex(line, -1))
+	}
+	return len(strings.Fields(line)) // the same, but quick
+}
 
 // blankCells finds the short rows of an aligned table that are blank under a whole cell of the first full row, and go on after it.
-func (s *sheet) blankCells(widest int) map[int]error {
-	doubts := map[int]error{}
-	first := slices.IndexFunc(s.lines, func(line string) bool {
-		cells := split(line, ' ')
-		return len(cells) == widest && s.key.inRow(cells)
-	})
-	if first < 0 {
-		return nil
+func (s *sheet) blankCells() map[int]error {
+	doubts, full, widest := map[int]error{}, "", 0
+	for _, line := range s.lines {
+		if n := wordsIn(line); n > widest && s.key.inRow(split(line, ' ')) {
+			full, widest = line, n
+		}
 	}
-	full := s.lines[first]
 	spans := word.FindAllStringIndex(full, -1)
 	for _, span := range spans {
 		span[0], span[1] = utf8.RuneCountInString(full[:span[0]]), utf8.RuneCountInString(full[:span[1]])
 	}
 	for i, line := range s.lines {
-		if !strings.Contains(line, "   ") || len(strings.Fields(line)) >= widest {
+		if !strings.Contains(line, "   ") || wordsIn(line) >= widest {
 			continue
 		}
 		text := []rune(strings.TrimRight(line, " "))

@@ -2,6 +2,7 @@ package lists
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/netip"
 	"regexp"
@@ -28,14 +29,23 @@ func parseExclusions(data []byte) (prefixes []netip.Prefix, err error) {
 		if _, err := wire.ParsePrefix(r.cell(r.key)); err != nil {
 			return cmp.Or(errForm, err)
 		}
-		if r.doubt != nil && !strings.Contains(r.cell(r.key), "/") && slices.ContainsFunc(r.header[min(len(r.cells), len(r.header)):], extentName.MatchString) {
-			return r.doubt // its length may be lost, while notes do not matter
+		if doubt, ok := errors.AsType[*commentError](r.doubt); ok { // it does not matter if those cells can only be notes
+			longer := r
+			longer.cells = slices.Concat(r.cells, doubt.cells)
+			if _, err := longer.exclusion(); err != nil {
+				return doubt
+			}
 		}
-		prefix, err := r.onlyPrefix(true)
+		prefix, err := r.exclusion()
 		prefixes = append(prefixes, asn.Canonical(prefix))
-		return cmp.Or(r.secondAddress(holdsAddress), err)
+		return err
 	})
 	return whole(prefixes, err)
+}
+
+func (r row) exclusion() (netip.Prefix, error) {
+	prefix, err := r.onlyPrefix(true)
+	return prefix, cmp.Or(r.secondAddress(holdsAddress), err)
 }
 
 func parseDestinations(data []byte) ([]target.Row, error) {

@@ -23,7 +23,7 @@ type withdrawal struct {
 
 // holdOrigins keeps the withdrawn prefixes of others' destinations, so that an outage stays that of their AS.
 // One whose destinations all answer was only handed over to the prefix around it.
-func (p *plan) holdOrigins(keep time.Duration) {
+func (p *plan) holdOrigins() {
 	mute := map[netip.Prefix]bool{}
 	note := func(addr route.Addr) {
 		prefix, listed := p.origins.PrefixOf(addr)
@@ -47,10 +47,15 @@ func (p *plan) holdOrigins(keep time.Duration) {
 	for _, w := range p.Held {
 		since[w.Prefix] = w.Since
 	}
+	for _, e := range p.Entries {
+		if e.Withdrawn != 0 {
+			since[e.Prefix] = e.Withdrawn
+		}
+	}
 	for _, prefix := range slices.SortedFunc(maps.Keys(mute), netip.Prefix.Compare) {
 		w := withdrawal{prefix, cmp.Or(since[prefix], p.now)}
 		origin, _ := p.origins.Get(prefix)
-		if age := p.now.Sub(w.Since); age < keep && (mute[prefix] || age < outageShows) && !p.unannounced(prefix, origin) {
+		if age := p.now.Sub(w.Since); age < p.keep() && (mute[prefix] || age < outageShows) && !p.unannounced(prefix, origin) {
 			p.routes.Insert(prefix, origin)
 			p.next.Held = append(p.next.Held, w)
 		}
@@ -74,12 +79,12 @@ func (p *plan) unannounced(prefix netip.Prefix, origin route.ASN) bool {
 		return false
 	}
 	_, synced := slices.BinarySearchFunc(p.Own, prefix, netip.Prefix.Compare)
-	return !synced
+	return !synced || p.Load != p.load
 }
 
 // mergeOrigins keeps what the table says nothing of, and the own space that the operator has listed.
 func (p *plan) mergeOrigins() {
-	p.nextOrigins = &asn.Table{}
+	p.nextOrigins, p.next.Load = &asn.Table{}, p.load
 	for prefix, origin := range p.origins.All() {
 		if holder, _, covered := p.routes.LookupPrefixLPM(prefix); !covered || p.unannounced(prefix, origin) {
 			p.nextOrigins.Add(prefix, origin)

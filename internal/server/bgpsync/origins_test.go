@@ -65,3 +65,30 @@ func TestOwnSpaceLeavesTheOriginsOnlyIfASyncBroughtIt(t *testing.T) {
 		h.wantOrigin("2.9", 8)
 	}
 }
+
+func TestOwnSpaceThatIsLoadedAfterASyncStays(t *testing.T) {
+	h, req := newHost(t), &api.SyncDestinationsRequest{AllowShrink: true}
+	h.sync("0.0/22=1 2.0/25=8", req, "0.1")
+	h.cat.Do(&catalog.Entry{Origins: h.cat.Origins()})
+	_ = h.try("", req) // one that is refused has had a turn too
+	for range 2 {
+		h.sync("0.0/22=1", req, "0.1")
+		h.wantOrigin("2.9", 8)
+	}
+}
+
+func TestAHeldPrefixIsKeptOnceAndTakesNoTraffic(t *testing.T) {
+	h, req := newHost(t), &api.SyncDestinationsRequest{AllowShrink: true}
+	h.replies[addr("2.9")] = query.Ignores
+	h.sync("0.0/22=1 2.0/24=2", req, "0.1 2.1")
+	h.sync("0.0/22=1", req, "0.1 2.1")
+	h.now = h.now.Add(defaultKeep)
+	h.sync("0.0/22=1", req, "0.1")
+	h.wantOrigin("2.9", 1)
+
+	req.MaxPrefixes = 1
+	h.sync("0.0/22=1 2.0/24=2", req, "0.1")
+	req.Traffic = []*api.Traffic{{Prefix: "198.19.2.0/24", Amount: 9}}
+	h.sync("0.0/22=1", req, "0.1[weight:9]")
+	h.wantOrigin("2.9", 2)
+}

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -48,6 +49,14 @@ func (p *plan) formerOf(prefix netip.Prefix) (e entry, tracked bool) {
 	return e, tracked
 }
 
+// keep is how long a withdrawn prefix stays.
+func (p *plan) keep() time.Duration {
+	if p.req.GetKeep() == nil {
+		return defaultKeep
+	}
+	return p.req.GetKeep().AsDuration()
+}
+
 func newPlan(ctx context.Context, c cluster, table *asn.Table, req *api.SyncDestinationsRequest) (*plan, error) {
 	p := &plan{cluster: c, req: req, customers: map[route.ASN]string{}}
 	p.summary = &api.SyncDestinationsResponse{AsOf: wire.Stamp(c.now), InTable: uint32(table.Len())}
@@ -69,7 +78,7 @@ func newPlan(ctx context.Context, c cluster, table *asn.Table, req *api.SyncDest
 	if err := p.weigh(); err != nil {
 		return nil, err
 	}
-	for _, step := range []func(){p.mergeOrigins, p.choose, p.tryOthers, p.listChanges} {
+	for _, step := range []func(){p.holdOrigins, p.mergeOrigins, p.choose, p.tryOthers, p.listChanges} {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -101,23 +110,18 @@ func (p *plan) takeTable(table *asn.Table) error {
 			return refuse(connect.CodeFailedPrecondition, "the table has %d %s prefixes and had %d, so nothing was changed: if that is right, give --allow-shrink", is, name, was)
 		}
 	}
-	keep := defaultKeep
-	if p.req.GetKeep() != nil {
-		keep = p.req.GetKeep().AsDuration()
-	}
 	p.former = make(map[netip.Prefix]int, len(p.Entries))
 	for i := range p.Entries {
 		e := &p.Entries[i]
 		if _, announced := p.routes.Get(e.Prefix); announced {
 			e.Withdrawn = 0
-		} else if e.Withdrawn = cmp.Or(e.Withdrawn, p.now); p.now.Sub(e.Withdrawn) < keep {
+		} else if e.Withdrawn = cmp.Or(e.Withdrawn, p.now); p.now.Sub(e.Withdrawn) < p.keep() {
 			p.routes.Insert(e.Prefix, p.origins.Of(e.Target))
 		} else {
 			continue
 		}
 		p.former[e.Prefix] = i
 	}
-	p.holdOrigins(keep)
 	return nil
 }
 

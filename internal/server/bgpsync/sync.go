@@ -6,12 +6,14 @@
 package bgpsync
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -54,6 +56,8 @@ type record struct {
 	// Held are kept in the origins for now, and Own are the origins of own space that syncs brought. Both are in order.
 	Held []withdrawal   `cbor:"5,keyasint,omitempty"`
 	Own  []netip.Prefix `cbor:"6,keyasint,omitempty"`
+	// Load names the load of the origins to which Own was added.
+	Load string `cbor:"7,keyasint,omitempty"`
 }
 
 // entry is a prefix that syncs track.
@@ -86,6 +90,8 @@ type cluster struct {
 	common   []route.Addr
 	excluded []netip.Prefix
 	origins  *asn.Table
+	// load changes whenever anyone else replaces the origins.
+	load string
 	// listed are the record's destinations that the cluster has from syncs, with the labels that those gave.
 	listed   map[route.Addr]listing
 	replies  map[route.Addr]query.Response
@@ -102,6 +108,7 @@ type listing struct {
 func read(ctx context.Context, host Host) (c cluster, err error) {
 	c.now, err = host.ReadCatalog(ctx, func(cat *catalog.State) {
 		c.stored, c.common, c.excluded, c.origins = cat.Setting(key), cat.Common(), cat.Rules().Excluded, cat.Origins()
+		c.load = loadOf(cat.Setting(catalog.TurnKey))
 	})
 	if err == nil && c.stored != nil {
 		err = codec.Unmarshal(c.stored, &c.record)
@@ -170,15 +177,22 @@ func run(ctx context.Context, host Host, table *asn.Table, req *api.SyncDestinat
 
 // takeTurn returns a context whose writes land only while what is read from now on still holds.
 func takeTurn(ctx context.Context, host Host) (context.Context, error) {
-	turn := &catalog.Swap{Key: catalog.TurnKey, New: []byte(rand.Text())}
+	turn := &catalog.Swap{Key: catalog.TurnKey}
 	if _, err := host.ReadCatalog(ctx, func(cat *catalog.State) { turn.Old = cat.Setting(turn.Key) }); err != nil {
 		return nil, err
 	}
+	turn.New = []byte(cmp.Or(loadOf(turn.Old), rand.Text()) + " " + rand.Text())
 	out, err := host.Commit(ctx, &catalog.Entry{Swap: turn})
 	if err == nil && !out.Swapped {
 		err = catalog.ErrOvertaken
 	}
 	return listsync.Guarded(ctx, catalog.GuardOf(turn.Key, turn.New)), err
+}
+
+// loadOf returns the first word of a turn. Each turn hands it on, until a load of the origins clears the setting.
+func loadOf(turn []byte) string {
+	load, _, _ := strings.Cut(string(turn), " ")
+	return load
 }
 
 func refuse(code connect.Code, format string, args ...any) error {

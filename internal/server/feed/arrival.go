@@ -54,6 +54,7 @@ func (s *session) arrives(now time.Time, p *peering, table rib, readings []readi
 	default:
 		return
 	}
+	s.inTable = !end
 	a := s.announced
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -49,10 +49,10 @@ func TestATableThatStallsInsideAMessageIsNotWhole(t *testing.T) {
 		go func() { _ = f.readBMP(ip("192.0.2.1"), r) }()
 		first := monitor(peer, bgp.NewBGPUpdateMessage(nil, nil, nlri("198.19.1.0/24")))
 		second := monitor(peer, bgp.NewBGPUpdateMessage(nil, nil, nlri("198.19.2.0/24")))
-		for i, part := range []string{first + second[:20], second[20:]} {
+		for i, part := range []string{first + second[:20], second[20:], monitor(peer, bgp.NewEndOfRib(bgp.RF_IPv4_UC)) + first[:20]} {
 			_, _ = io.WriteString(w, part)
 			time.Sleep(time.Minute)
-			if err := f.announced.arrived(time.Now()); (err == nil) != (i == 1) {
+			if err := f.announced.arrived(time.Now()); (err == nil) != (i > 0) {
 				t.Errorf("a minute after part %d: %v", i, err)
 			}
 		}

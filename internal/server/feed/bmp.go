@@ -36,7 +36,9 @@ type session struct {
 	ownEnds   map[peerKey]netip.Addr
 	began     time.Time
 	announced *announced
-	// behind says that more has been received than heard, such as the first half of a message.
+	// inTable says that a table has grown since the last End-of-RIB.
+	inTable bool
+	// behind says that more of it has been received than heard, such as the first half of a message.
 	behind atomic.Bool
 }
 
@@ -80,7 +82,7 @@ func (f *Feeds) readBMP(router netip.Addr, r io.Reader) error {
 	messages.Buffer(nil, mostBMP)
 	messages.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		n, message, err := splitBMP(data, atEOF)
-		s.behind.Store(len(data) > n)
+		s.behind.Store(s.inTable && len(data) > n)
 		return n, message, err
 	})
 	for messages.Scan() {
