@@ -52,3 +52,4 @@ Faults that independent models saw while testing format 3, and that have neither
 - A sync takes a route with no AS path for the operator's own. `fe80::1` on two routers costs a whole inventory, with a clear message.
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
 - `events` and `report` choose the target that stands in for an address by what is tracked now.
+- After a restore or an outage of over 30 minutes, a failure that was open closes its alert as "has lasted 30 minutes, and goes on" before any probe, though it may be long mended. The event itself is then undone.
