@@ -10,7 +10,7 @@ An independent model played 19 incidents of several stages on FRR routers, again
 | Which of two events pages? | The later, with the first waiting for it; or the first to match | The first. The later was shown up to 27 s after the fault, and sometimes never |
 | When did a late path go dark? | Its first probe; its last good check; or when the round grew again | When it grew. Large events verify for minutes, and checks are not kept. It may just have been found late, so the time before is unknown, and not healthy |
 
-**A wrong guess.** At first, a rule that fired again also kept the next event from paging. A webhook then had only an `updated` notice of a new outage, with the first one's place. Now both tell, and Alertmanager may get two alerts.
+**A wrong guess.** At first, a rule that fired again also kept the next event from paging. A webhook then had only an `updated` notice of a new outage, with the first one's place. Letting both tell was not enough, since there may be no second event. So the alert now [closes and opens again](bugs/hidden-outage-holds-alert.md), and that does count as the outage's page. It can still name the first place.
 
 | Incident | Ping's dark path-minutes, and `report`'s, before | After |
 |---|---|---|

@@ -64,6 +64,8 @@ type Alert struct {
 	HandedOver bool `cbor:"21,keyasint,omitempty"`
 	// Remnant is the CutOff that alone held it once a round had been over for the hold. It and the rest begin at cluster version 2.
 	Remnant uint32 `cbor:"22,keyasint,omitempty"`
+	// Reopened says that it is only the record of an alert that closed to open again.
+	Reopened bool `cbor:"25,keyasint,omitempty"`
 	// Summed are the rules that its event has matched only together with others.
 	Summed []string `cbor:"23,keyasint,omitempty"`
 	// Unheard are the vantage points that it is about, if it follows no event.
@@ -235,7 +237,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	}
 	if len(rules) > 0 && sight.Description != nil {
 		s.detach(look, a, sight, rules)
-		s.relapse(cfg, look, a, sight, rules)
+		s.relapse(cfg, now, a, sight, rules)
 		for _, name := range s.widen(cfg, now, a, rules, sight.Description) {
 			behind = including(behind, name)
 		}
@@ -250,7 +252,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 		}
 	}
 	if sight.Description != nil {
-		for _, name := range a.turnRules(cfg, look, sight, rules, func(rule string) bool { return blind || fireUnder(parts, rule) }) {
+		for _, name := range a.endRules(cfg, look, sight, func(rule string) bool { return blind || fireUnder(parts, rule) }) {
 			behind = including(behind, name)
 		}
 	}
@@ -285,7 +287,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 func (s *State) untold(now route.Time, sight *Sight, rules []string) []string {
 	lacks := func(d *api.Description) uint32 { return d.GetEvent().GetTally().GetShardsBehind() }
 	for _, a := range s.Alerts {
-		if a.Closed == 0 || a.Event != sight.Event.GetId() || a.Round < sight.Event.GetRound() {
+		if a.Closed == 0 || a.Reopened || a.Event != sight.Event.GetId() || a.Round < sight.Event.GetRound() {
 			continue
 		}
 		rules = slices.DeleteFunc(slices.Clone(rules), func(rule string) bool {

@@ -28,7 +28,7 @@ func (s *State) PagesBeside(e *api.Event, rule string) (pages []Page) {
 		its, posted := a.Description.Is.GetEvent(), a.Postings[rule]
 		overlaps := its.GetClosedAt() == nil || wire.Time(its.GetClosedAt()) > wire.Time(e.GetOpenedAt())
 		p := Page{a.Event, a.Round, overlaps, wire.Time(its.GetBeganAt()), posted.From, cmp.Or(posted.Ended, a.Closed)}
-		if a.HasEvent() && a.Event != e.GetId() && slices.Contains(a.Rules, rule) && (p.To == 0 || p.To > wire.Time(e.GetBeganAt())) {
+		if a.HasEvent() && !a.Reopened && a.Event != e.GetId() && slices.Contains(a.Rules, rule) && (p.To == 0 || p.To > wire.Time(e.GetBeganAt())) {
 			pages = append(pages, p)
 		}
 	}
@@ -52,21 +52,15 @@ func (s *State) AnsweredUntil(e *api.Event, rule string, now route.Time) (until 
 	return until
 }
 
-// turnRules ends the rules that have been calm for the hold, and has those fire again that match anew. It returns the webhooks that must hear of it.
-func (a *Alert) turnRules(cfg Config, look *Look, sight *Sight, matching []string, mayGoOn func(rule string) bool) (to []string) {
+// endRules ends those that have been calm for the hold. It returns the webhooks that must hear of it.
+func (a *Alert) endRules(cfg Config, look *Look, sight *Sight, mayGoOn func(rule string) bool) (to []string) {
 	for _, rule := range cfg.InForce() {
 		p, fired := a.Postings[rule.Name]
-		switch since, calm := sight.Calm[rule.Name]; {
-		case fired && p.Ended == 0 && calm && !look.Upgrading && !mayGoOn(rule.Name) && !slices.Contains(sight.Holding, rule.Name) && a.held(cfg, look, since):
-			p.Ended = look.At
-		case p.Ended != 0 && slices.Contains(matching, rule.Name):
-			p.Ended, p.Past = 0, nil // From stays, so that a mere update keeps no other event from paging
-			for _, name := range p.To {
-				a.owe(name, look.At)
-			}
-		default:
+		since, calm := sight.Calm[rule.Name]
+		if !fired || p.Ended != 0 || !calm || look.Upgrading || mayGoOn(rule.Name) || slices.Contains(sight.Holding, rule.Name) || !a.held(cfg, look, since) {
 			continue
 		}
+		p.Ended = look.At
 		a.Postings[rule.Name] = p
 		a.describe(sight.Description)
 		to = append(to, slices.DeleteFunc(slices.Clone(a.To), func(name string) bool { return !rule.Tells(name) })...)

@@ -30,8 +30,8 @@ func (a *Alert) summary() string {
 	switch {
 	case !a.HasEvent():
 		return a.unheardSummary()
-	case a.Relapsed():
-		return head + " has happened again before its last paths were back, and its alert opens anew"
+	case a.Reopened:
+		return head + " has cut paths off again, so its alert opens anew"
 	case e.GetMergedInto() != 0:
 		return fmt.Sprintf("%s is part of event %d, whose alert goes on", head, e.GetMergedInto())
 	case lasted && a.Mended, !lasted && a.relieved():

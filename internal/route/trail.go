@@ -7,6 +7,8 @@ type Trail struct {
 	// Usual is its last route before that time that was whole, or had lasted.
 	Usual Route  `cbor:"3,keyasint"`
 	Stays []Stay `cbor:"4,keyasint,omitempty"`
+	// Settled is the route that it had before any that had not lasted by then.
+	Settled Route `cbor:"6,keyasint"`
 	// Removals are the times at which it ceased to be tracked.
 	Removals []Time `cbor:"5,keyasint,omitempty"`
 }

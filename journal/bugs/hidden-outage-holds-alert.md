@@ -8,6 +8,8 @@
 
 **Fix.** Dark paths hold only the rules that they match, so another customer's rule ends, and fires again. And if a later round matches a rule by more than those paths, the alert closes and opens in one moment. An update was not enough: PagerDuty and Alertmanager wake nobody for an alert that they hold. Alertmanager gets a further label, `round`, for the same reason.
 
+The same goes for a rule that had ended while another held the alert. On FRR, a link died silently, and later its detour did: the second outage was only an update.
+
 **What failed.** Letting paths that have paged under a later event hold only that alert. The first then closed with its paths dark, which `TestPathsThatARepairLeftCutOffPageOnce` and the manual forbid.
 
 **Tests.** `TestAnOutageThatComesAgainWhileAFewPathsHoldItsAlertPages`, `TestThePathsThatHoldAnAlertDoNotPageAgainAsItsNextRound`, `TestOneCustomersDarkPathsHoldNoOthersRule`.

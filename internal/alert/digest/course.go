@@ -139,13 +139,18 @@ func (m *move) witness(t route.Trail) {
 			now, m.lostHop = dark, cmp.Or(m.lostHop, firstLost(m.usual, stay.Route))
 			m.cut = &stay.Route
 			m.astray = stay.Route.Last().Answers() && !m.usual.Crosses(stay.Route.Last())
-		case len(route.Diff(m.usual, stay.Route)) == 0:
+		case len(route.Diff(m.usual, stay.Route)) == 0, m.leftBothDetours(t, stay.Route):
 			now = home
 		}
 		for _, at := range stay.Times {
 			m.seen = append(m.seen, turn{at, now})
 		}
 	}
+}
+
+// leftBothDetours reports whether the round found a path on an earlier detour, and a route is the one from before that.
+func (m *move) leftBothDetours(t route.Trail, r route.Route) bool {
+	return len(t.Settled.Hops) > 0 && !t.Settled.Stop.Broken() && len(route.Diff(t.Settled, r)) == 0 && m.known && len(route.Diff(m.new.Route, r)) > 0
 }
 
 // witnessRound adds the evidence that the round itself holds.

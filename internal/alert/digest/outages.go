@@ -12,6 +12,8 @@ type Outage struct {
 	Stretch
 	// Inherited says that it began before the round, and OnDetour that the path had got through by a new route.
 	Inherited, OnDetour bool
+	// Earliest is when it may have begun. That is before From if the path's lot was not known until then.
+	Earliest route.Time
 }
 
 // Outlasts reports whether it goes on after a time, or went on for long enough to be told.
@@ -24,7 +26,10 @@ func (m move) outages() (all []Outage) {
 	for i, t := range m.course {
 		wasDark := i > 0 && m.course[i-1].lot == dark
 		if t.lot == dark && !wasDark {
-			all = append(all, Outage{Stretch{t.at, m.closed}, m.inherited && !through, i > 0 && m.course[i-1].lot == rerouted})
+			all = append(all, Outage{Stretch{t.at, m.closed}, m.inherited && !through, i > 0 && m.course[i-1].lot == rerouted, t.at})
+			if i > 0 && m.course[i-1].lot == unknown {
+				all[len(all)-1].Earliest = m.course[i-1].at
+			}
 		} else if t.lot != dark && wasDark {
 			all[len(all)-1].To = t.at
 		}

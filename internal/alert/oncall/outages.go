@@ -89,7 +89,7 @@ func (l *looking) pagedBy(pages []alert.Page, e *api.Event, rule alert.Rule, pat
 	return func(p *api.Path, o digest.Outage) bool {
 		return slices.ContainsFunc(mentions[placeOf(p)], func(m mention) bool {
 			goesOn := m.Event < e.GetId() && (o.Inherited || m.Overlaps && sameBreak(m.route, p.GetNewRoute()))
-			cameFirst := rule.MinUnreachable > 0 && m.From > o.From && (o.To == 0 || m.Began < o.To)
+			cameFirst := rule.MinUnreachable > 0 && m.From > o.Earliest && (o.To == 0 || m.Began < o.To)
 			return (goesOn || cameFirst) && (m.To == 0 || !o.Outlasts(m.To))
 		})
 	}, nil

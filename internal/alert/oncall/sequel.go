@@ -30,7 +30,7 @@ func (l *looking) toldAlready(rule alert.Rule, e *api.Event, x alert.Extent) (bo
 		return x.Paths
 	}
 	for _, a := range l.state.Alerts {
-		if !underRule(a) || a.Event == e.GetId() || a.Ended == 0 || a.Relapsed() || a.Closed != 0 && a.Closed < wire.Time(e.GetOpenedAt()) {
+		if !underRule(a) || a.Event == e.GetId() || a.Ended == 0 || a.Closed != 0 && a.Closed < wire.Time(e.GetOpenedAt()) {
 			continue
 		}
 		holds := func(r alert.Rule) bool { return r.MinUnreachable > 0 && slices.Contains(a.Rules, r.Name) }

@@ -143,18 +143,18 @@ func TestACustomerWhoIsCutOffAgainPagesWhileTheRestOfTheOutageGoesOn(t *testing.
 	ended := s.state().Alerts[0].Postings["own"].Ended
 	s.earlier = &api.Event{Id: 1, Round: 2, Status: api.EventStatus_EVENT_STATUS_OPEN, BeganAt: wire.Stamp(s.now), OpenedAt: wire.Stamp(s.now)}
 	s.run(2 * alert.DefaultWait)
-	s.expect("opened updated updated updated")
+	s.expect("opened updated updated closed opened")
 	if own := s.state().Alerts[0].Postings["own"]; ended == 0 || own.Ended != 0 {
 		t.Errorf("its own rule had ended at %v, and is now %+v", ended, own)
 	}
 	s.mend(s.earlierPaths)
 	s.earlier.Status, s.earlier.ClosedAt = undone, wire.Stamp(s.now)
 	s.run(10 * time.Minute)
-	s.expect("opened updated updated updated updated")
+	s.expect("opened updated updated closed opened updated")
 	s.mend(s.paths)
 	s.end(undone)
 	s.run(2 * alert.DefaultHold)
-	s.expect("opened updated updated updated updated closed")
+	s.expect("opened updated updated closed opened updated closed")
 }
 
 // failsAgainWhileHeld has an outage come again long after its repair, which had left a few paths dark.

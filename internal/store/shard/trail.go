@@ -26,7 +26,10 @@ func (s *State) Trails(vp *VantagePoint, dests []routeset.Dest, since, until rou
 			case p.kind == asideRow || p.Mixed || until != 0 && p.At > until:
 			case p.At >= since:
 				t.Stays = staying(t.Stays, p.Trace)
-			case i == 0 || p.At <= lasted || route.ReachOf(t.Usual, p.Route) == route.AsFar:
+			case i == 0 || p.At <= lasted:
+				t.Usual = p.Route.Clone()
+				t.Settled = t.Usual
+			case route.ReachOf(t.Usual, p.Route) == route.AsFar:
 				t.Usual = p.Route.Clone()
 			}
 		}
