@@ -62,8 +62,8 @@ type Alert struct {
 	Breaks []string `cbor:"20,keyasint,omitempty"`
 	// HandedOver says that its own event is over, and that it follows one to which the outage had spread.
 	HandedOver bool `cbor:"21,keyasint,omitempty"`
-	// Remnant is the CutOff that alone held it once a round had been over for the hold. It and the rest begin at cluster version 2.
-	Remnant uint32 `cbor:"22,keyasint,omitempty"`
+	// Remnant is the Holding that alone held it once a round had been over for the hold. It and the rest begin at cluster version 2.
+	Remnant map[string]uint32 `cbor:"26,keyasint,omitempty"`
 	// Reopened says that it is only the record of an alert that closed to open again.
 	Reopened bool `cbor:"25,keyasint,omitempty"`
 	// Summed are the rules that its event has matched only together with others.
@@ -117,8 +117,8 @@ type Sight struct {
 	LostAndAway bool
 	// CutOff is set if the event is over, but has left so many paths unreachable that a rule on those matches still.
 	CutOff uint32
-	// Holding are those rules.
-	Holding []string
+	// Holding has that count for each such rule.
+	Holding map[string]uint32
 	// Relapsed are the rules that it matches without the paths that an earlier round left behind.
 	Relapsed []string
 	// Steps has, for the rules that it matches only together with other events, all of those.
@@ -237,6 +237,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	}
 	if len(rules) > 0 && sight.Description != nil {
 		s.detach(look, a, sight, rules)
+		rules = s.untoldSums(a, sight, rules)
 		s.relapse(cfg, now, a, sight, rules)
 		for _, name := range s.widen(cfg, now, a, rules, sight.Description) {
 			behind = including(behind, name)
@@ -260,7 +261,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	if over && sight.CutOff > 0 { // only those hold it, so the whole fault would be news again
 		a.Told.Unreachable = min(a.Told.Unreachable, sight.CutOff)
 		if !look.Upgrading && !Lasted(e, now) {
-			a.Remnant = sight.CutOff
+			a.Remnant = maps.Clone(sight.Holding)
 		}
 	}
 	switch {
@@ -442,7 +443,7 @@ func blamed(e *api.Event) []*api.Suspect {
 }
 
 func (s *State) close(cfg Config, now route.Time, a *Alert) {
-	a.Closed, a.Remnant, a.Witnesses, a.Unresolved = now, 0, nil, postedTo(a.Postings)
+	a.Closed, a.Remnant, a.Witnesses, a.Unresolved = now, nil, nil, postedTo(a.Postings)
 	s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_CLOSED, a.To)
 }
 

@@ -57,7 +57,7 @@ func (a *Alert) endRules(cfg Config, look *Look, sight *Sight, mayGoOn func(rule
 	for _, rule := range cfg.InForce() {
 		p, fired := a.Postings[rule.Name]
 		since, calm := sight.Calm[rule.Name]
-		if !fired || p.Ended != 0 || !calm || look.Upgrading || mayGoOn(rule.Name) || slices.Contains(sight.Holding, rule.Name) || !a.held(cfg, look, since) {
+		if !fired || p.Ended != 0 || !calm || look.Upgrading || mayGoOn(rule.Name) || sight.Holding[rule.Name] > 0 || !a.held(cfg, look, since) {
 			continue
 		}
 		p.Ended = look.At

@@ -13,7 +13,7 @@ import (
 // Pagers take no notice of an alert that they hold already. So it closes and opens in one moment, for that rule's webhooks.
 func (s *State) relapse(cfg Config, now route.Time, a *Alert, sight *Sight, matching []string) {
 	rules := slices.DeleteFunc(cfg.InForce(), func(r Rule) bool {
-		again := a.Postings[r.Name].Ended != 0 || a.Remnant > 0 && slices.Contains(sight.Relapsed, r.Name)
+		again := a.Postings[r.Name].Ended != 0 || a.Remnant[r.Name] > 0 && slices.Contains(sight.Relapsed, r.Name)
 		return !again || !slices.Contains(matching, r.Name)
 	})
 	if len(rules) == 0 {
@@ -24,6 +24,7 @@ func (s *State) relapse(cfg Config, now route.Time, a *Alert, sight *Sight, matc
 		Description: a.Description, Postings: map[string]Posting{},
 	}
 	for _, rule := range rules {
+		delete(a.Remnant, rule.Name)
 		p, fired := a.Postings[rule.Name]
 		if !fired {
 			continue
@@ -39,7 +40,6 @@ func (s *State) relapse(cfg Config, now route.Time, a *Alert, sight *Sight, matc
 			a.owe(name, now)
 		}
 	}
-	a.Remnant = 0
 	if a.describe(sight.Description); a.Spread != nil {
 		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, a.To)
 		return
@@ -57,9 +57,9 @@ func (s *State) relapse(cfg Config, now route.Time, a *Alert, sight *Sight, matc
 }
 
 // RemnantOf returns the Remnant of an event's firing alert, or zero.
-func (s *State) RemnantOf(id uint64) uint32 {
+func (s *State) RemnantOf(id uint64, rule string) uint32 {
 	if a := s.following(id); a != nil && a.Closed == 0 {
-		return a.Remnant
+		return a.Remnant[rule]
 	}
 	return 0
 }

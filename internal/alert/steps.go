@@ -63,3 +63,17 @@ func (s *State) Summed(id uint64, rule string) bool {
 	a := s.following(id)
 	return a != nil && a.Closed == 0 && slices.Contains(a.Summed, rule)
 }
+
+// untoldSums leaves out the rules whose sum another event's alert has told of, if this one is heard by itself.
+func (s *State) untoldSums(a *Alert, sight *Sight, rules []string) []string {
+	untold := slices.DeleteFunc(slices.Clone(rules), func(rule string) bool {
+		return a.Spread == nil && !fireUnder([]*Alert{a}, rule) && slices.ContainsFunc(sight.Steps[rule], func(id uint64) bool {
+			other := s.following(id)
+			return other != nil && other.Closed == 0 && other.Spread == nil && fireUnder([]*Alert{other}, rule)
+		})
+	})
+	if len(untold)+len(a.Rules) == 0 { // no alert is without a rule
+		return rules
+	}
+	return untold
+}

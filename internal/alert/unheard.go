@@ -27,6 +27,8 @@ type Caller struct {
 	*api.VantagePoint
 	// Since is when this server first found it online, or not, as it is now.
 	Since route.Time
+	// Weight is the most that its paths can weigh.
+	Weight float64
 	// Excused says that a window allows it to be cut off.
 	Excused bool
 }
@@ -34,32 +36,46 @@ type Caller struct {
 // RollCall lacks the vantage points of silent shards, and those that are paused or have no paths.
 type RollCall []Caller
 
-// judgeUnheard has one alert fire for the vantage points that fell silent together.
+// judgeUnheard has one alert fire for the vantage points that fell silent together, and count for the same rules. Those that have one already count too.
 func (s *State) judgeUnheard(cfg Config, look *Look) {
-	untold := slices.DeleteFunc(slices.Clone(look.RollCall), func(c Caller) bool {
-		return c.GetOnline() || c.Excused || look.At.Sub(c.Since) < UnheardFor-unheardTogether
+	silent := look.RollCall.those(func(c Caller) bool {
+		return !c.GetOnline() && !c.Excused && look.At.Sub(c.Since) >= UnheardFor-unheardTogether
 	})
+	untold := silent
 	for _, a := range s.Alerts {
 		if !a.HasEvent() && a.Closed == 0 {
+			own := silent.those(func(c Caller) bool { return slices.Contains(a.Unheard, c.GetName()) })
+			s.widen(cfg, look.At, a, own.rules(cfg, look, own), a.Description.Is)
 			s.followUnheard(cfg, look, a)
-			untold = slices.DeleteFunc(untold, func(c Caller) bool { return slices.Contains(a.Unheard, c.GetName()) })
+			untold = untold.those(func(c Caller) bool { return !slices.Contains(own, c) })
 		}
 	}
-	if !slices.ContainsFunc(untold, func(c Caller) bool { return look.At.Sub(c.Since) >= UnheardFor }) {
-		return
-	}
-	var rules []string
-	for _, rule := range cfg.InForce() {
-		if rule.mindsSites() && rule.Matches(untold.extent(rule, look)) {
-			rules = append(rules, rule.Name)
+	for _, first := range untold {
+		rules := RollCall{first}.rules(cfg, look, silent)
+		if look.At.Sub(first.Since) < UnheardFor || len(rules) == 0 {
+			continue
 		}
-	}
-	if len(rules) > 0 {
+		group := untold.those(func(c Caller) bool { return slices.Equal(RollCall{c}.rules(cfg, look, silent), rules) })
 		a := &Alert{ID: uint64(look.At), Opened: look.At} // events' ids stay under a tenth of that
-		a.describeUnheard(look.At, untold)
+		a.describeUnheard(look.At, group)
 		s.Alerts = append(s.Alerts, a)
 		s.widen(cfg, look.At, a, rules, a.Description.Is)
+		return // the next group takes the next look's time for its id
 	}
+}
+
+func (cs RollCall) those(keep func(Caller) bool) RollCall {
+	return slices.DeleteFunc(slices.Clone(cs), func(c Caller) bool { return !keep(c) })
+}
+
+// rules returns those that count any of them, and that all of some vantage points match together.
+func (cs RollCall) rules(cfg Config, look *Look, all RollCall) (names []string) {
+	for _, rule := range cfg.InForce() {
+		if rule.mindsSites() && cs.extent(rule, look).Paths > 0 && rule.Matches(all.extent(rule, look)) {
+			names = append(names, rule.Name)
+		}
+	}
+	return names
 }
 
 // followUnheard lets go of each vantage point once it has been heard for the hold, so that it can page again.
@@ -82,12 +98,12 @@ func (r Rule) mindsSites() bool {
 	return r.MinUnreachable > 0 && r.Prefix == "" && r.AS == 0 && len(r.Labels)+len(r.Neighbours) == 0 && (len(r.Where) == 0 || slices.Contains(r.Where, "inside"))
 }
 
-// extent takes all their paths for unreachable, and heavy enough.
+// extent takes all their paths for unreachable.
 func (cs RollCall) extent(r Rule, look *Look) Extent {
-	x := Extent{Tracked: look.Tracked[r.Name], UnreachableWeight: r.MinWeight}
+	x := Extent{Tracked: look.Tracked[r.Name]}
 	for _, c := range cs {
 		if (r.VantagePoint == "" || r.VantagePoint == c.GetName()) && wire.HasLabels(c.GetLabels(), r.VantagePointLabels) {
-			x.Paths += c.GetPaths()
+			x.Paths, x.UnreachableWeight = x.Paths+c.GetPaths(), x.UnreachableWeight+c.Weight
 		}
 	}
 	x.Unreachable = x.Paths
@@ -101,10 +117,10 @@ func (a *Alert) describeUnheard(now route.Time, callers RollCall) {
 	for _, c := range callers {
 		a.Unheard, began = append(a.Unheard, c.GetName()), max(began, wire.Time(c.GetHeardAt()))
 		a.addShards([]int{int(c.GetShard())})
-		d.VantagePoints = append(d.VantagePoints, &api.Impact{Name: c.GetName(), Paths: c.GetPaths(), Unknown: c.GetPaths()})
+		d.VantagePoints = append(d.VantagePoints, &api.Impact{Name: c.GetName(), Paths: c.GetPaths(), Unreachable: c.GetPaths()})
 		d.All.Paths += c.GetPaths()
 	}
-	d.All.Unknown = d.GetAll().GetPaths()
+	d.All.Unreachable = d.GetAll().GetPaths()
 	d.Event = &api.Event{
 		FirstSeen: wire.Stamp(began), BeganAt: wire.Stamp(began), OpenedAt: wire.Stamp(a.Opened), Effect: digest.Effect(0, d.GetAll(), 0),
 		Tally: &api.Tally{VantagePoints: uint32(len(callers))},

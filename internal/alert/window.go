@@ -279,3 +279,18 @@ func (s *State) Conclude(cfg Config, name string, aftermath *api.Aftermath) {
 func (w *Window) Link(cfg Config) string {
 	return cfg.Link("window/" + url.PathEscape(w.Plan.Is.GetName()))
 }
+
+// AllowsOutage reports whether a window is open that allows one at a site.
+func (s *State) AllowsOutage(site Site, now route.Time) bool {
+	return slices.ContainsFunc(s.Windows, func(w *Window) bool { return w.AllowsOutages(now) && w.explains(site) })
+}
+
+// AllowsOutages reports whether it does at a time.
+func (w *Window) AllowsOutages(now route.Time) bool {
+	return w.Plan.Is.GetAllowUnreachable() && w.start() <= now && now.Sub(w.end()) < sealAfter
+}
+
+// ExcusesOutage reports whether such a window covers an open event.
+func (s *State) ExcusesOutage(e *api.Event, now route.Time) bool {
+	return slices.ContainsFunc(s.Windows, func(w *Window) bool { return w.AllowsOutages(now) && w.has(e) })
+}

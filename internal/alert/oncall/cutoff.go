@@ -43,13 +43,13 @@ func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 				return err
 			}
 			if s.CutOff = max(s.CutOff, n); n > 0 {
-				s.Holding = append(s.Holding, rule.Name)
+				s.Holding[rule.Name] = n
 				break
 			}
 		}
 	}
 	for _, rule := range onOutages { // one customer's paths hold no other's rule
-		if at := undoneAt(s.Event); at != 0 && s.CutOff > 0 && !slices.Contains(s.Holding, rule.Name) {
+		if at := undoneAt(s.Event); at != 0 && s.CutOff > 0 && s.Holding[rule.Name] == 0 {
 			s.Calm[rule.Name] = at
 		}
 	}

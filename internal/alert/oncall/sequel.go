@@ -114,8 +114,10 @@ func sameBreak(first, second *api.Route) bool {
 
 // relapsed reports whether a round matches a rule by more than the paths that were left to hold its event's alert.
 func (l *looking) relapsed(rule alert.Rule, e *api.Event, x alert.Extent) (bool, error) {
-	left := l.state.RemnantOf(e.GetId())
-	if left == 0 || rule.MinUnreachable == 0 || l.cfg.Over(e, l.now.Std()) {
+	left, inferred := l.state.RemnantOf(e.GetId(), rule.Name), e.GetTally().GetStates()[api.Name(api.PathState_PATH_STATE_INFERRED_CHANGED)]
+	verified := e.GetTally().GetReported() - inferred
+	guessed := verified <= left && inferred > verified // from those very paths, perhaps
+	if left == 0 || guessed || l.cfg.Over(e, l.now.Std()) {
 		return false, nil
 	}
 	q := about(e, beyondEarlierEvent, rule.Name)

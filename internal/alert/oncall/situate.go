@@ -17,13 +17,7 @@ import (
 // situate finds where an event is, as far as a window can ask. No window names more than so many vantage points.
 func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err error) {
 	e, t := s.Event, l.annotator().territory
-	t.inventory, s.Scopes = inv, map[string]alert.Scope{}
-	for _, w := range l.state.Windows {
-		if plan := w.Plan.Is; !w.Sealed && wire.Time(plan.GetStart()) <= l.now {
-			q := question{topic: scopeOfHops, rule: strings.Join(plan.GetHops(), "\n")}
-			s.Scopes[plan.GetName()], _ = remember(l, q, describeEvery, func() (alert.Scope, error) { return inv.scope(plan.GetHops()), nil })
-		}
-	}
+	t.inventory, s.Scopes = inv, l.scopes(inv)
 	if n := int(e.GetTally().GetVantagePoints()); n > 0 && n <= vantagePoints {
 		if s.VantagePoints, err = l.vantagePoints(e); err != nil {
 			return err
@@ -44,6 +38,17 @@ func (l *looking) situate(s *alert.Sight, inv inventory, vantagePoints int) (err
 	said, failed := l.messagesOf(t, e)
 	t.addSpoken(&s.Site, e.GetCause(), m, said)
 	return cmp.Or(err, failed)
+}
+
+func (l *looking) scopes(inv inventory) map[string]alert.Scope {
+	scopes := map[string]alert.Scope{}
+	for _, w := range l.state.Windows {
+		if plan := w.Plan.Is; !w.Sealed && wire.Time(plan.GetStart()) <= l.now {
+			q := question{topic: scopeOfHops, rule: strings.Join(plan.GetHops(), "\n")}
+			scopes[plan.GetName()], _ = remember(l, q, describeEvery, func() (alert.Scope, error) { return inv.scope(plan.GetHops()), nil })
+		}
+	}
+	return scopes
 }
 
 // addSpoken sets routers' words against a guess. A link that only other paths left may be the guess in another direction or IP version.

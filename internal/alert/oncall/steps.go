@@ -35,6 +35,9 @@ func (l *looking) sumSteps(rule alert.Rule, small []*api.Event, tracked uint32) 
 		l.sight(e).Steps[rule.Name] = together[e.GetId()]
 		delete(l.sight(e).Calm, rule.Name)
 		l.forget(about(e, calmSince, rule.Name))
+		if slices.Contains(l.sight(e).Rules, rule.Name) { // by itself, at its worst
+			continue
+		}
 		h, err := l.harm(rule, e, step.Extent) // as remembered
 		if err == nil {
 			err = cmp.Or(l.noteOutage(rule, e, h), l.matched(rule, e, step.Extent, true))
@@ -52,7 +55,7 @@ func (l *looking) mayBeSteps(rule alert.Rule, small []*api.Event, tracked uint32
 	var paths uint32
 	for _, e := range small {
 		switch n := e.GetTally().GetReported(); {
-		case e.GetClosedAt() != nil:
+		case e.GetClosedAt() != nil, l.state.ExcusesOutage(e, l.now):
 		case l.state.Summed(e.GetId(), rule.Name):
 			events, paths = append(events, e), paths+n
 		case n >= rule.LeastStep(tracked):

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -44,5 +46,46 @@ func TestStepsHoldTheirAlertForAsLongAsTheirSumMatches(t *testing.T) {
 				t.Errorf("%s is mended after %v, and the alerts are %v", name, lasting, list)
 			}
 		}
+	}
+}
+
+func TestAStepThatAWindowAllowsIsNotSummed(t *testing.T) {
+	s := newScene(t, fifteen)
+	s.watcher.host = twoEvents{scene: s}
+	s.drop(2, 3)
+	s.run(time.Minute)
+	if err := s.plan(&api.Window{VantagePoints: []string{"ams"}, AllowUnreachable: true}); err != nil {
+		t.Fatal(err)
+	}
+	s.drop(2, 4)
+	s.run(time.Minute)
+	s.expect("")
+}
+
+func TestStepsThatHaveAlertsOfTheirOwnPageOnceForTheirSum(t *testing.T) {
+	s := newScene(t, fifteen, alert.Rule{Name: "each", MinUnreachable: 5, Receivers: []string{"other"}})
+	s.watcher.host = twoEvents{s, 10}
+	for next := range 2 {
+		s.drop(2, 3+next)
+		s.run(time.Minute)
+	}
+	s.expect("opened")
+}
+
+func TestAnOutageThatShrinksIsSummedWithTheStepBesideIt(t *testing.T) {
+	s := secondHole(t, 2, fifteen)
+	s.move("fra", 10, s.paths[0].GetOldRoute(), s.paths[0].GetNewRoute())
+	s.run(time.Minute)
+	for i, p := range s.paths {
+		dest, _ := route.ParseAddr(p.GetDestination())
+		stays := []route.Stay{{Route: hopsOf(p.GetNewRoute()), Times: []route.Time{s.now.Add(-time.Minute), s.now}}}
+		if i >= 10 {
+			stays = []route.Stay{{Route: stays[0].Route, Times: stays[0].Times[:1]}, {Route: hopsOf(p.GetOldRoute()), Times: []route.Time{s.now.Add(-20 * time.Second)}}}
+		}
+		s.trails = append(s.trails, route.Trail{VP: route.VP(p.GetVantagePoint()), Dest: dest, Stays: stays})
+	}
+	s.run(2 * alert.DefaultHold)
+	if list := s.state().List(s.now).GetAlerts(); len(list) != 1 || list[0].GetClosedAt() != nil {
+		t.Errorf("with 20 paths dark, the alerts are %v", list)
 	}
 }

@@ -6,7 +6,8 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
-	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
 const rollCallEvery = 5 * time.Second
@@ -23,7 +24,9 @@ func (w *watcher) callRoll(l *looking) (alert.RollCall, error) {
 	roll, last := make(alert.RollCall, len(vps)), w.callers
 	w.callers = map[string]alert.Caller{}
 	for i, vp := range vps {
-		roll[i] = alert.Caller{VantagePoint: vp, Since: l.now, Excused: !vp.GetOnline() && l.mayBeCutOff(vp.GetName())}
+		if roll[i] = (alert.Caller{VantagePoint: vp, Since: l.now}); !vp.GetOnline() {
+			roll[i].Excused, roll[i].Weight = l.mayBeCutOff(vp), float64(vp.GetPaths())+l.extraWeight()
+		}
 		if was, known := last[vp.GetName()]; known && was.GetOnline() == vp.GetOnline() {
 			roll[i].Since = was.Since
 		}
@@ -32,10 +35,39 @@ func (w *watcher) callRoll(l *looking) (alert.RollCall, error) {
 	return roll, nil
 }
 
-func (l *looking) mayBeCutOff(vp string) bool {
-	return slices.ContainsFunc(l.state.Windows, func(w *alert.Window) bool {
-		plan := w.Plan.Is
-		return !w.Sealed && wire.Time(plan.GetStart()) <= l.now && l.now.Sub(wire.Time(plan.GetEnd())) < alert.CountWithin &&
-			plan.GetAllowUnreachable() && slices.Contains(plan.GetVantagePoints(), vp) && !l.annotator().inventory.scope(plan.GetHops()).Private
+// mayBeCutOff reports whether a window allows that. It may name the vantage point, or a place that nearly all its routes cross.
+func (l *looking) mayBeCutOff(vp *api.VantagePoint) bool {
+	if !slices.ContainsFunc(l.state.Windows, func(w *alert.Window) bool { return w.AllowsOutages(l.now) }) {
+		return false
+	}
+	// If its routes cannot be read, it is in doubt, and pages unless it is named.
+	allowed, _ := remember(l, question{topic: shiftsOfPaths, told: vp.GetName()}, describeEvery, func() (bool, error) {
+		t, site := l.annotator().territory, alert.Site{VantagePoints: []string{vp.GetName()}, AtRouter: true}
+		site.Scopes = l.scopes(t.inventory)
+		req := &api.ListPathsRequest{Filter: &api.PathFilter{VantagePoint: vp.GetName()}, Routes: true, OneIn: vp.GetPaths() / shiftsRead}
+		err := l.eachPath(l.ctx, req, func(p *api.Path) {
+			var places []alert.Place
+			for _, hop := range hopsOf(p.GetRoute()).Hops {
+				if hop.Answers() {
+					places = append(places, t.linkInto(route.Silent, hop)...)
+				}
+			}
+			site.Shifts = append(site.Shifts, places)
+		})
+		return l.state.AllowsOutage(site, l.now), err
 	})
+	return allowed
+}
+
+// extraWeight returns by how much the destinations that weigh over 1 do so.
+func (l *looking) extraWeight() float64 {
+	extra, _ := remember(l, question{topic: weightOfPaths}, recountEvery, func() (sum float64, _ error) {
+		var weights *catalog.Weights
+		l.peek(func(c *catalog.State) { weights = c.Weights() })
+		for _, weight := range weights.Unusual() {
+			sum += max(weight-1, 0)
+		}
+		return sum, nil
+	})
+	return extra
 }

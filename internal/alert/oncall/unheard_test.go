@@ -91,8 +91,54 @@ func TestASilentSiteDoesNotPage(t *testing.T) {
 		})
 	}
 	s := newSites(t, alert.Rule{Name: "moved", MinPaths: 1}, alert.Rule{Name: "large", MinUnreachable: 300},
-		alert.Rule{Name: "fra", VantagePoint: "fra", MinUnreachable: 1}, alert.Rule{Name: "acme", AS: 64500, MinUnreachable: 1})
+		alert.Rule{Name: "fra", VantagePoint: "fra", MinUnreachable: 1}, alert.Rule{Name: "acme", AS: 64500, MinUnreachable: 1},
+		alert.Rule{Name: "heavy", MinUnreachable: 1, MinWeight: 300})
 	s.probing[0].Online = false
 	s.run(pastUnheard)
 	s.expect("")
+}
+
+func TestSitesThatFallSilentOneByOneAreSummed(t *testing.T) {
+	s := newSites(t, cut, alert.Rule{Name: "major", MinUnreachable: 300})
+	for _, vp := range s.probing {
+		vp.Online = false
+		s.run(pastUnheard)
+	}
+	if a := s.expect("opened opened")[1].GetAlert(); len(a.GetRules()) != 2 || a.GetDescription().GetAll().GetUnreachable() != 200 {
+		t.Errorf("the second alert is %v", a)
+	}
+}
+
+func TestASilentSiteThatNoRuleCountsHoldsNoAlert(t *testing.T) {
+	s := newSites(t, alert.Rule{Name: "ams", VantagePoint: "ams", MinUnreachable: 1})
+	s.probing[0].Online, s.probing[1].Online = false, false
+	s.run(pastUnheard)
+	s.probing[0].Online = true
+	s.run(pastHold + rollCallEvery)
+	s.expect("opened closed")
+}
+
+func TestANewRuleIsToldOfASilentSite(t *testing.T) {
+	s := newSites(t, alert.Rule{Name: "old", MinUnreachable: 1, Receivers: []string{"other"}})
+	s.probing[0].Online = false
+	s.run(pastUnheard)
+	cfg := s.watcher.setup.Load()
+	cfg.Rules = append(cfg.Rules, cut)
+	s.run(time.Second)
+	s.expect("opened")
+}
+
+func TestWorkOnASitesGatewayExcusesItsSilence(t *testing.T) {
+	for hop, want := range map[string]string{"192.0.2.1": "", "192.0.2.2": "opened"} {
+		s := newSites(t)
+		for _, way := range []*api.Route{s.way(1, 2, 99), s.way(1, 3, 99)} {
+			s.move("ams", 10, way, way)
+		}
+		if err := s.plan(&api.Window{Hops: []string{hop}, AllowUnreachable: true}); err != nil {
+			t.Fatal(err)
+		}
+		s.event, s.probing[0].Online = nil, false
+		s.run(pastUnheard)
+		s.expect(want)
+	}
 }

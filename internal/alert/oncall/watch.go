@@ -226,7 +226,7 @@ func lifeOf(e *api.Event) time.Duration {
 
 func (l *looking) sight(e *api.Event) *alert.Sight {
 	if l.sights[e.GetId()] == nil {
-		l.sights[e.GetId()] = &alert.Sight{Event: e, Calm: map[string]route.Time{}, Steps: map[string][]uint64{}}
+		l.sights[e.GetId()] = &alert.Sight{Event: e, Calm: map[string]route.Time{}, Steps: map[string][]uint64{}, Holding: map[string]uint32{}}
 	}
 	return l.sights[e.GetId()]
 }
@@ -262,7 +262,8 @@ func (l *looking) match(rule alert.Rule) error {
 		x, err := l.extent(rule, e)
 		if err == nil && rule.Matches(x) {
 			err = l.matched(rule, e, x, rule.Pierces(x))
-		} else if err == nil {
+		}
+		if s := l.sights[e.GetId()]; err == nil && (!rule.Matches(x) || s != nil && s.Calm[rule.Name] != 0) {
 			small = append(small, e)
 		}
 		if err := l.setAside(e.GetId(), err); err != nil {
