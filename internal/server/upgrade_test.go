@@ -192,6 +192,7 @@ func (a answer) askAgain(t *testing.T, address string) (response map[string]any)
 		}
 		return must(true, json.NewDecoder(res.Body).Decode(&response))
 	})
+	dropSilentSites(response)
 	if token, _ := response["next_page_token"].(string); token != "" {
 		var request map[string]any
 		must(0, json.Unmarshal(a.Request, &request))
@@ -204,6 +205,24 @@ func (a answer) askAgain(t *testing.T, address string) (response map[string]any)
 		}
 	}
 	return response
+}
+
+// dropSilentSites takes out the alerts that the absent probers raise if a test lasts over a minute, each with the one notice that it owes.
+func dropSilentSites(response map[string]any) {
+	alerts, _ := response["alerts"].([]any)
+	for i, a := range slices.Backward(alerts) {
+		description, _ := a.(map[string]any)["description"].(map[string]any)
+		if e, _ := description["event"].(map[string]any); e["id"] != "0" {
+			continue
+		}
+		alerts = slices.Delete(alerts, i, i+1)
+		response["alerts"] = alerts
+		response["backlogs"] = slices.DeleteFunc(response["backlogs"].([]any), func(b any) bool {
+			backlog := b.(map[string]any)
+			backlog["notices"] = backlog["notices"].(float64) - 1
+			return backlog["notices"] == 0.0
+		})
+	}
 }
 
 // passing are the fields that may change with time or with no prober about.
