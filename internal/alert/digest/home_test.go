@@ -19,7 +19,7 @@ func TestAPathThatGoesHomeFromTheDetourOfADetourCountsNoLonger(t *testing.T) {
 		t.Fatal(err)
 	}
 	sample.Follow(s.Round)
-	if phases := sample.Phases(1); phases[len(phases)-1] != (Phase{From: second(60)}) {
+	if phases := sample.Phases(1, nil); phases[len(phases)-1] != (Phase{From: second(60)}) {
 		t.Errorf("its phases are %v", phases)
 	}
 }

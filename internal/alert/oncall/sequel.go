@@ -124,5 +124,5 @@ func (l *looking) relapsed(rule alert.Rule, e *api.Event, x alert.Extent) (bool,
 	q.earlier, q.paths = e.GetId(), x.Unreachable
 	fresh, err := remember(l, q, describeEvery, func() (alert.Extent, error) { return l.beyond(l.ctx, e, e.GetId(), rule.Filter()) })
 	fresh.Tracked = x.Tracked
-	return rule.Matches(fresh) || x.Unreachable > 2*left, err // few of a large event's paths are seen between two rounds
+	return rule.Matches(fresh) || min(x.Unreachable, x.Paths) > 2*left, err // few of a large event's paths are seen between two rounds
 }
