@@ -6,9 +6,9 @@
 
 **Cause.** A sync remembered only the prefixes that it gave a target. Any other origin went at once if the table covered it, or never if it was the operator's.
 
-**Fix.** The record also has the withdrawn prefixes that hold others' destinations, and the own prefixes that syncs brought. The first keep their origin for `--keep`. Holding all of them for a day would have left a customer under a hijacker's or a scrubber's AS long after that had ended, so those whose destinations all answer are let go after 10 minutes.
+**Fix.** The record also has the withdrawn prefixes that hold others' destinations, and the own prefixes that syncs brought. The first keep their origin for `--keep`. Holding all of them for a day would have left a customer under a hijacker's or a scrubber's AS long after that had ended, so another's part of a customer's prefix goes at once.
 
-**What failed.** A second model found three faults in the first fix. Own space that a sync had seen stayed the sync's though the operator then loaded it; the turn now carries a word that a load resets. A prefix was kept once for its target, and again for its origin. And a held prefix took the traffic of the one around it.
+**What failed.** A second model found four faults in the first fix. That let go after 10 minutes of any prefix whose destinations answered, but they can answer one vantage point and be dark from the rest, and a sync reads only a few. Own space that a sync had seen stayed the sync's though the operator then loaded it; the turn now carries a word that a load resets. A prefix was kept once for its target, and again for its origin. And a held prefix took the traffic of the one around it.
 
 **Test.** Those in `bgpsync/origins_test.go`.
 

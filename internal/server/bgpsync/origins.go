@@ -5,15 +5,10 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"time"
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
-	"changewatch.dev/changewatch/internal/server/query"
 )
-
-// outageShows is how long after a withdrawal a destination's answer may still be one from before it.
-const outageShows = 10 * time.Minute
 
 // withdrawal is a prefix that has left the table, and holds destinations that are not the sync's.
 type withdrawal struct {
@@ -22,16 +17,17 @@ type withdrawal struct {
 }
 
 // holdOrigins keeps the withdrawn prefixes of others' destinations, so that an outage stays that of their AS.
-// One whose destinations all answer was only handed over to the prefix around it.
+// But a customer gets back at once a part of its space that someone else had announced.
 func (p *plan) holdOrigins() {
-	mute := map[netip.Prefix]bool{}
+	withdrawn := map[netip.Prefix]bool{}
 	note := func(addr route.Addr) {
 		prefix, listed := p.origins.PrefixOf(addr)
 		if l, ours := p.listed[addr]; !listed || ours && !l.shared {
 			return
 		}
-		if holder, _, covered := p.routes.LookupPrefixLPM(prefix); covered && holder != prefix {
-			mute[prefix] = mute[prefix] || p.replies[addr] != query.Answers
+		origin, _ := p.origins.Get(prefix)
+		if holder, owner, covered := p.routes.LookupPrefixLPM(prefix); covered && holder != prefix && (p.customers[origin] != "" || p.customers[owner] == "") {
+			withdrawn[prefix] = true
 		}
 	}
 	if p.stored == nil { // no origin is from a table yet
@@ -52,10 +48,10 @@ func (p *plan) holdOrigins() {
 			since[e.Prefix] = e.Withdrawn
 		}
 	}
-	for _, prefix := range slices.SortedFunc(maps.Keys(mute), netip.Prefix.Compare) {
+	for _, prefix := range slices.SortedFunc(maps.Keys(withdrawn), netip.Prefix.Compare) {
 		w := withdrawal{prefix, cmp.Or(since[prefix], p.now)}
 		origin, _ := p.origins.Get(prefix)
-		if age := p.now.Sub(w.Since); age < p.keep() && (mute[prefix] || age < outageShows) && !p.unannounced(prefix, origin) {
+		if p.now.Sub(w.Since) < p.keep() && !p.unannounced(prefix, origin) {
 			p.routes.Insert(prefix, origin)
 			p.next.Held = append(p.next.Held, w)
 		}

@@ -22,13 +22,13 @@ func (h *host) wantOrigin(tail string, want route.ASN) {
 	}
 }
 
-func TestAWithdrawalLeavesADestinationItsASWhileItIsCutOff(t *testing.T) {
-	for reply, held := range map[query.Response]time.Duration{query.OutOfReach: defaultKeep, query.Ignores: defaultKeep, query.Answers: outageShows} {
+func TestAWithdrawalLeavesADestinationItsAS(t *testing.T) {
+	for _, reply := range []query.Response{query.OutOfReach, query.Answers} { // it may answer only some vantage points
 		h, req := newHost(t), &api.SyncDestinationsRequest{AllowShrink: true}
 		h.cat.Do(&catalog.Entry{Listing: &catalog.Listing{Add: []target.Row{target.BareRow(addr("0.77"))}}})
 		h.sync("0.0/16=8 0.0/24=7", req, "0.77 1.1")
 		h.replies[addr("0.77")] = reply
-		for _, wait := range []time.Duration{0, held - time.Second} {
+		for _, wait := range []time.Duration{0, defaultKeep - time.Second} {
 			h.now = h.now.Add(wait)
 			h.sync("0.0/16=8", req, "0.77 1.1")
 			h.wantOrigin("0.77", 7)
@@ -44,6 +44,14 @@ func TestAWithdrawalLeavesOneVantagePointsDestinationItsAS(t *testing.T) {
 	h.replies[addr("0.77")] = query.OutOfReach
 	h.sync("0.0/16=8 0.64/26=7", nil, "0.1")
 	h.sync("0.0/16=8", &api.SyncDestinationsRequest{AllowShrink: true}, "0.1")
+	h.wantOrigin("0.77", 7)
+}
+
+func TestACustomerGetsBackAtOnceWhatAnotherHadAnnounced(t *testing.T) {
+	h := newHost(t)
+	h.replies[addr("0.77")] = query.Ignores
+	h.sync("0.0/22=7 0.64/26=2", nil, "0.1[customer:acme]")
+	h.sync("0.0/22=7", &api.SyncDestinationsRequest{AllowShrink: true}, "0.1[customer:acme]")
 	h.wantOrigin("0.77", 7)
 }
 
