@@ -27,6 +27,14 @@ func (a *account) home(d routeset.Dest) (r route.Route, ok bool) {
 	})
 }
 
+// hostsDetour reports whether a hop was on the detour of an earlier event, which has been undone since this one began.
+// The paths that this one found there will not come back to it.
+func (e *dossier) hostsDetour(hop route.Addr) bool {
+	return slices.ContainsFunc(e.p.ended, func(host *dossier) bool {
+		return host.Opened != 0 && cause.During(host.Event, e.Event) && e.p.dossier(host.ID) == nil && host.joined[hop] > host.left[hop]
+	})
+}
+
 // deserted reports whether nine in ten of the event's paths have a home to go to. Otherwise the rest decide when it is over.
 func (e *dossier) deserted(now route.Time) bool {
 	const sample = 64

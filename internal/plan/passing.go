@@ -12,12 +12,21 @@ import (
 // A site is one of the hops that an event's paths have left, and need not be the one that has failed.
 // A later change can take them past it again while the failure lasts, and a check cannot tell that from a return.
 
-// onlyPasses reports whether a route keeps a part of the event's detour, and still avoids a hop that the event took the path off.
+// onlyPasses reports whether a route still avoids a hop that the event took the path off, and either keeps a part of the
+// detour, or that hop has not answered since.
 func (e *dossier) onlyPasses(was, r route.Route) bool {
 	return !r.Stop.Broken() && slices.ContainsFunc(route.Diff(was, r), func(z route.Zone) bool {
-		return slices.ContainsFunc(z.Joined(), func(h route.Addr) bool { return 2*e.joined[h] > e.lessons && !was.Crosses(h) }) &&
-			slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return 2*e.left[h] > e.lessons && !r.Crosses(h) })
+		detoured := slices.ContainsFunc(z.Joined(), func(h route.Addr) bool { return 2*e.joined[h] > e.lessons && !was.Crosses(h) })
+		return slices.ContainsFunc(z.Left(), func(h route.Addr) bool {
+			return 2*e.left[h] > e.lessons && !r.Crosses(h) && (detoured || e.mayBeDown(h))
+		})
 	})
+}
+
+// mayBeDown reports whether a hop has been silent since the event rerouted its paths, and should answer once they are back.
+func (e *dossier) mayBeDown(hop route.Addr) bool {
+	heard := e.p.heard(hop)
+	return heard != 0 && heard <= e.Began && !e.onlyCuts() && !e.hostsDetour(hop)
 }
 
 func (a *account) onlyPasses(d routeset.Dest, r route.Route) bool {

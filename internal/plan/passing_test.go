@@ -3,6 +3,7 @@ package plan_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"changewatch.dev/changewatch/internal/store/event"
 )
@@ -25,5 +26,20 @@ func TestALinkIsNotMendedByALaterDetourThroughItsSite(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The site is one of the two hops that the paths left, and it is the other that has failed.
+func TestAThirdWayThroughASiteIsNoRepair(t *testing.T) {
+	t.Parallel()
+	for s := (setup{dests: 400}); s.plan.Seed < 30; s.plan.Seed++ {
+		w := newWorld(t, s)
+		id, _ := w.westEvent()
+		w.run(time.Minute)
+		w.reroute(everywhere, "d1 d2 d3", "f1 "+w.spell(w.event(id).Leads[0].Hop)+" f2")
+		w.run(time.Minute)
+		w.awaitStatus(0, id, event.Open)
+		w.restoreWays()
+		w.awaitStatus(30*second, id, event.Undone)
 	}
 }

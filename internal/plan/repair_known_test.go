@@ -9,18 +9,6 @@ import (
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
-// The site is one of the two hops that the paths left, and it is the other that has failed.
-func TestAThirdWayThroughASiteIsNoRepair(t *testing.T) {
-	for s := (setup{dests: 400}); s.plan.Seed < 30; s.plan.Seed++ {
-		w := newWorld(t, s)
-		id, _ := w.westEvent()
-		w.run(time.Minute)
-		w.reroute(everywhere, "d1 d2 d3", "f1 "+w.spell(w.event(id).Leads[0].Hop)+" f2")
-		w.run(time.Minute)
-		w.awaitStatus(0, id, event.Open)
-	}
-}
-
 func TestAThirdWayThatALinksRepairTakesForSecondsIsNoEvent(t *testing.T) {
 	play(t, setup{dests: 400}, func(w *world) {
 		w.westEvent()
