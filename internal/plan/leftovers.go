@@ -62,7 +62,9 @@ func (p *Planner) leftOver(now route.Time, o path, r route.Route, at route.Time)
 	}
 	c := &change{path: o, key: shard.ChangeKey{Dest: o.dest, At: at}, old: from, new: r, decided: true}
 	c.imported = (l.imported || e.Began < p.start) && !r.Stop.Broken()
-	c.zones = slices.DeleteFunc(p.zones(now, o.v, from, r), func(z route.Zone) bool { return p.looksStale(c, z) })
+	c.zones = slices.DeleteFunc(p.zones(now, o.v, from, r), func(z route.Zone) bool {
+		return p.looksStale(c, z) || !r.Stop.Broken() && slices.ContainsFunc(z.Left(), e.hostsDetour)
+	})
 	// An event that has found the path by itself needs no help.
 	found := slices.ContainsFunc(o.v.accounts, func(a *account) bool { return a.e.Began > e.Began && a.reported.Contains(uint32(o.dest)) })
 	if len(c.zones) == 0 || found && len(l.since) == 0 || p.adoptLeftover(now, c, e) {
@@ -97,6 +99,8 @@ func (e *dossier) leftBehind(o path, from, r route.Route, at route.Time) bool {
 	}
 	if r.Stop.Broken() {
 		wait = mendedBy
+	} else if e.p.dossier(e.ID) != nil && len(l.since) == 0 {
+		return false // it has come again, and that round must end first
 	} else if !slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Cell.Left(from, r) }) {
 		return false
 	}
