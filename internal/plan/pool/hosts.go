@@ -1,8 +1,10 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
+	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 )
@@ -31,10 +33,16 @@ func (f *file) hearHosting(now route.Time, shard int, h Hosting) {
 	f.homing.add(now, shard, h.Home, h.Abroad)
 }
 
-// hosted reports whether earlier events have nearly all the paths, and whether most are on a slow one's detour.
+// hosted reports whether earlier events have nearly all the paths, and whether this may be a slow repair of those.
+// It may if most are on a slow one's detour, or if nothing has failed: no link has lost all its paths, and no router drops them.
 func (f *file) hosted() (hosted, slow bool) {
-	return f.share(func(h Hosting) bool { return h.Hosted }) > 0.8, f.share(func(h Hosting) bool { return h.Slow }) > 0.5
+	hosted = f.share(func(h Hosting) bool { return h.Hosted }) > 0.8
+	failed := f.Dark || slices.ContainsFunc(f.cause, func(p *cause.Place) bool { return wasEmptied(p) && (p.Cell.Wide() || p.Cut()) })
+	return hosted, hosted && !failed || f.share(func(h Hosting) bool { return h.Slow }) > 0.5
 }
+
+// homeward is the longest that an event waits to see where its hosts' paths end up.
+const homeward = 30 * time.Second
 
 // endsWithHost reports whether the paths' return may be only that of an earlier event, and no repair of this one.
 func (f *file) endsWithHost() bool { return f.share(func(h Hosting) bool { return h.Ending }) > 0.5 }
@@ -54,15 +62,17 @@ func (f *file) share(says func(Hosting) bool) float64 {
 // It is then dropped as undone, so that any paths which stay away are looked at again.
 func (p *Pool) wentHome(now route.Time, f *file) bool {
 	hosted, slow := f.hosted()
-	return hosted && f.homing.refuted(now) || slow && p.echoed(f)
+	home, all := f.homing.count(now)
+	mostly := now.Sub(f.founded) >= homeward && home >= 3 && 4*home >= 3*all
+	return hosted && (f.homing.refuted(now) || mostly) || slow && p.echoed(f)
 }
 
 // mayGoHome reports whether it is too soon to say that an event's paths are not on their way home from its hosts.
 func (p *Pool) mayGoHome(now route.Time, f *file) bool {
-	const traces, slowly, most = 4, 20 * time.Second, 30 * time.Second
+	const traces, slowly = 4, 20 * time.Second
 	hosted, slow := f.hosted()
 	waited := now.Sub(f.founded)
-	if !hosted && !slow || waited >= most {
+	if !hosted && !slow || waited >= homeward {
 		return false
 	}
 	for _, h := range f.hosting {
@@ -70,5 +80,5 @@ func (p *Pool) mayGoHome(now route.Time, f *file) bool {
 			return true
 		}
 	}
-	return f.homing.stirring(now) || waited < slowly && (slow || f.homing.all < traces)
+	return f.homing.stirring(now) || f.cause.Loops() || waited < slowly && (slow || f.homing.all < traces)
 }
