@@ -27,11 +27,20 @@ func (a *account) home(d routeset.Dest) (r route.Route, ok bool) {
 	})
 }
 
-// hostsDetour reports whether a hop was on the detour of an earlier event, which has been undone since this one began.
-// The paths that this one found there will not come back to it.
-func (e *dossier) hostsDetour(hop route.Addr) bool {
-	return slices.ContainsFunc(e.p.ended, func(host *dossier) bool {
-		return host.Opened != 0 && cause.During(host.Event, e.Event) && e.p.dossier(host.ID) == nil && host.joined[hop] > host.left[hop]
+// hostsAt returns the earlier events that had a hop on their detours as this one began, and have been undone.
+func (e *dossier) hostsAt(hop route.Addr) (hosts []*dossier) {
+	for _, host := range e.p.ended {
+		if host.Opened != 0 && host.joined[hop] > host.left[hop] && cause.During(host.Event, e.Event) && e.p.dossier(host.ID) == nil {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// wasGuest reports whether only one of those had brought a path to a hop, so that it will not come back there.
+func (e *dossier) wasGuest(o path, hop route.Addr) bool {
+	return slices.ContainsFunc(e.hostsAt(hop), func(host *dossier) bool {
+		return host.ledger().Account(o.v.VantagePoint).State(o.dest).Reported()
 	})
 }
 

@@ -63,7 +63,7 @@ func (p *Planner) leftOver(now route.Time, o path, r route.Route, at route.Time)
 	c := &change{path: o, key: shard.ChangeKey{Dest: o.dest, At: at}, old: from, new: r, decided: true}
 	c.imported = (l.imported || e.Began < p.start) && !r.Stop.Broken()
 	c.zones = slices.DeleteFunc(p.zones(now, o.v, from, r), func(z route.Zone) bool {
-		return p.looksStale(c, z) || !r.Stop.Broken() && slices.ContainsFunc(z.Left(), e.hostsDetour)
+		return p.looksStale(c, z) || !r.Stop.Broken() && slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return e.wasGuest(o, h) })
 	})
 	// An event that has found the path by itself needs no help.
 	found := slices.ContainsFunc(o.v.accounts, func(a *account) bool { return a.e.Began > e.Began && a.reported.Contains(uint32(o.dest)) })

@@ -26,7 +26,7 @@ func (e *dossier) onlyPasses(was, r route.Route) bool {
 // mayBeDown reports whether a hop has been silent since the event rerouted its paths, and should answer once they are back.
 func (e *dossier) mayBeDown(hop route.Addr) bool {
 	heard := e.p.heard(hop)
-	return heard != 0 && heard <= e.Began && !e.onlyCuts() && !e.hostsDetour(hop)
+	return heard != 0 && heard <= e.Began && !e.onlyCuts() && len(e.hostsAt(hop)) == 0
 }
 
 func (a *account) onlyPasses(d routeset.Dest, r route.Route) bool {
