@@ -77,9 +77,30 @@ func (a *account) lookHome(now route.Time, d routeset.Dest) (has, asked bool) {
 			e.looked(now, atSite || !r.Stop.Broken() && !e.onDetour(r))
 			return
 		}
-		e.looked(now, atSite || len(e.p.zones(now, a.v, home, r)) == 0)
+		e.looked(now, atSite || a.backOn(now, home, r))
 	})
 	return true, true
+}
+
+// backOn reports whether a route is a home, but for the zones in which it goes round the sites of other open events.
+func (a *account) backOn(now route.Time, home, r route.Route) bool {
+	p := a.e.p
+	return len(home.Hops) > 0 && !slices.ContainsFunc(p.zones(now, a.v, home, r), func(z route.Zone) bool {
+		return r.Stop.Broken() || slices.ContainsFunc(z.Joined(), a.e.hasJoined) || !slices.ContainsFunc(append(z.Left(), z.Branch), func(hop route.Addr) bool {
+			return slices.ContainsFunc(p.sitesAt[hop], func(q *inquiry) bool { return q.e != a.e && q.e.Opened != 0 && q.Cell.Has(z) })
+		})
+	})
+}
+
+// backOffSite reports whether a path that the event has at none of its sites is on its old route again.
+func (a *account) backOffSite(now route.Time, d routeset.Dest, r route.Route) bool {
+	e, l := a.e, a.e.ledger()
+	if l == nil || r.Stop.Broken() || !a.shown.Contains(uint32(d)) {
+		return false
+	}
+	before := e.p.state.Before(l, a.v.VantagePoint, d)
+	atSite := slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Cell.Holds(before) })
+	return len(before.Hops) > 0 && !atSite && !e.onDetour(r) && len(e.p.zones(now, a.v, before, r)) == 0
 }
 
 // lookInDrought has a path traced, if no look has given a vote for long. Events that share their paths may each be waiting

@@ -15,7 +15,12 @@ import (
 // sightAt reports a change that was traced at a time, and answers its roll call.
 func (d *desk) sightAt(at route.Time, old, next route.Route, roll pool.Roll) {
 	change := cause.Change{Sighting: event.Sighting{VP: "ams", Dest: addr(91), At: at, Old: old, New: next}, Zone: route.Diff(old, next)[0]}
-	d.send(0, pool.Report{Sightings: []pool.Sighting{{Change: change}}})
+	d.answer(pool.Sighting{Change: change}, roll)
+}
+
+// answer sends a sighting, and has each shard give a roll for its first wide cell.
+func (d *desk) answer(s pool.Sighting, roll pool.Roll) {
+	d.send(0, pool.Report{Sightings: []pool.Sighting{s}})
 	for shard := range config.Shards {
 		for _, call := range d.send(shard, pool.Report{}).Calls {
 			a := pool.Answer{Call: call.ID, Done: true, Rolls: make([]pool.Roll, len(call.Cells))}
