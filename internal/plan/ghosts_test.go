@@ -96,7 +96,7 @@ func TestASiteOfStaleImportsDoesNotBringItsEventBack(t *testing.T) {
 		})
 		w.run(time.Minute)
 		mend()
-		w.awaitStatus(20*second, id, event.Undone)
+		w.awaitStatus(40*second, id, event.Undone)
 		w.wantNoSightingOff("s1", 35*second) // after that they are left over, and doubted as imports
 	})
 }

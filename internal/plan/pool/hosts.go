@@ -37,7 +37,9 @@ func (f *file) hearHosting(now route.Time, shard int, h Hosting) {
 // It may if most are on a slow one's detour, or if nothing has failed: no link has lost all its paths, and no router drops them.
 func (f *file) hosted() (hosted, slow bool) {
 	hosted = f.share(func(h Hosting) bool { return h.Hosted }) > 0.8
-	failed := f.Dark || slices.ContainsFunc(f.cause, func(p *cause.Place) bool { return wasEmptied(p) && (p.Cell.Wide() || p.Cut()) })
+	failed := f.Dark || slices.ContainsFunc(f.cause, func(p *cause.Place) bool {
+		return wasEmptied(p) && (p.Cell.Wide() || p.Cut() && 4*p.Paths >= f.cause.Moved())
+	})
 	return hosted, hosted && !failed || f.share(func(h Hosting) bool { return h.Slow }) > 0.5
 }
 
@@ -62,9 +64,9 @@ func (f *file) share(says func(Hosting) bool) float64 {
 // It is then dropped as undone, so that any paths which stay away are looked at again.
 func (p *Pool) wentHome(now route.Time, f *file) bool {
 	hosted, slow := f.hosted()
-	home, all := f.homing.count(now)
-	mostly := now.Sub(f.founded) >= homeward && home >= 3 && 4*home >= 3*all
-	return hosted && (f.homing.refuted(now) || mostly) || slow && p.echoed(f)
+	// Where traces are scarce, the last few decide once it can wait no longer.
+	atLast := now.Sub(f.founded) >= homeward && f.homing.run >= 3
+	return hosted && (f.homing.refuted(now) || atLast) || slow && p.echoed(f)
 }
 
 // mayGoHome reports whether it is too soon to say that an event's paths are not on their way home from its hosts.

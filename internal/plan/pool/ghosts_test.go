@@ -48,3 +48,19 @@ func TestACutOnAnotherEventsDetourIsNoFurtherRoundOfALinkBeyondIt(t *testing.T) 
 		t.Errorf("it is no event of its own, and the first is %+v", d.log[1])
 	}
 }
+
+func TestAnEventWhoseFewTracesAllFindItsHostsPathsHomeIsNeverShown(t *testing.T) {
+	d := newDesk()
+	d.sight(false, pool.Roll{Paths: 100, Count: emptied.Count}, pool.Votes{})
+	for second := range 34 {
+		hosting := pool.Hosting{Hosted: true}
+		if second%8 == 7 && second < 30 {
+			hosting.Home = 1
+		}
+		d.send(0, pool.Report{Tallies: []pool.Tally{{Event: 1, Round: 1, Paths: 200, Away: 1, Hosting: hosting}}})
+		d.pass(time.Second)
+	}
+	if d.want(t, 1, event.Undone); d.log[1].Opened != 0 {
+		t.Error("it was shown")
+	}
+}
