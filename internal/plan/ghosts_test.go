@@ -36,9 +36,8 @@ func TestALastingChangeOfSomePathsOnADetourIsShown(t *testing.T) {
 
 func TestLoopsOfALongRepairAreNoEvent(t *testing.T) {
 	play(t, setup{dests: 400}, func(w *world) {
-		w.westEvent()
-		w.run(time.Minute)
-		w.reroute(everywhere, "d3", "loop")
+		w.shiftSome()
+		w.reroute(everywhere, "d2", "loop")
 		w.run(26 * second)
 		w.restoreWays()
 		w.run(time.Minute)

@@ -82,5 +82,5 @@ func (p *Pool) mayGoHome(now route.Time, f *file) bool {
 			return true
 		}
 	}
-	return f.homing.stirring(now) || f.cause.Loops() || waited < slowly && (slow || f.homing.all < traces)
+	return f.homing.stirring(now) || slow && f.cause.Loops() || waited < slowly && (slow || f.homing.all < traces)
 }
