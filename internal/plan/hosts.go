@@ -62,7 +62,7 @@ func (e *dossier) pollHosts(now route.Time) {
 // endsWithHost reports whether most of the paths would be going home now, whatever had become of the event's own fault.
 func (e *dossier) endsWithHost(now route.Time) bool {
 	ending := slices.DeleteFunc(slices.Concat(e.p.ended, e.p.dossiers), func(o *dossier) bool {
-		return o.Opened == 0 || o.ID == e.ID || o.Began >= e.Began || o.over && (o.Closed < e.Began || now.Sub(o.Closed) > converging) || !o.over && !o.ebbing(now)
+		return o.Opened == 0 || o.ID == e.ID || o.Began >= e.Began || o.over && (o.Closed < e.Began || now.Sub(o.Closed) > converging) || !o.over && now.Sub(o.panel.stirred) > vouchLife
 	})
 	hosted := 0
 	for i := 0; i < hostSample && len(ending) > 0; i++ {
@@ -73,6 +73,9 @@ func (e *dossier) endsWithHost(now route.Time) bool {
 	}
 	return 3*hosted >= 2*hostSample || e.panel.deserted
 }
+
+// sawRepair reports whether a fair share of the returning paths came back through the event's own fault.
+func (e *dossier) sawRepair() bool { return 4*e.panel.witnesses > e.panel.returns }
 
 func (e *dossier) findHosts() {
 	var largest *dossier

@@ -125,3 +125,20 @@ func TestAFailureOfADetourThatItsPathsLeaveIsNotCalledMended(t *testing.T) {
 		})
 	}
 }
+
+func TestARepairThatPathsGetThroughIsSeenThoughTheirHostHasJustEnded(t *testing.T) {
+	play(t, setup{dests: 400, shards: 2}, func(w *world) {
+		first, mend := w.westEvent()
+		w.run(30 * second)
+		mendHole := w.reroute(everywhere, "x1", "x1 drop")
+		hole := w.awaitEvent(40*second, 2)
+		w.run(30 * second)
+		mend()
+		w.awaitStatus(40*second, first, event.Undone)
+		w.run(10 * second)
+		mendHole()
+		if w.awaitStatus(30*second, hole, event.Undone); w.event(hole).RepairUnseen {
+			w.Fatalf("its fault is said to last\n%s", w)
+		}
+	})
+}

@@ -43,6 +43,9 @@ func (t *part) foundAtSite(now route.Time, d routeset.Dest) {
 	back := func(now route.Time) {
 		t.q.regained = now
 		e.looked(now, true)
+		if i, member := t.find(d); member && e.left[t.before(i).At(telling(t.q.Cell, t.before(i)))] > 0 {
+			e.panel.witnesses++
+		}
 	}
 	if now.Sub(e.panel.vouched) < vouchLife || e.Status == event.Forming || e.onlyCuts() {
 		back(now)
