@@ -30,11 +30,14 @@ func TestALinkIsNotMendedByALaterDetourThroughItsSite(t *testing.T) {
 }
 
 // The site is one of the two hops that the paths left, and it is the other that has failed.
-func TestAThirdWayThroughASiteIsNoRepair(t *testing.T) {
+func TestAThirdWayThroughASiteIsNoRepair(t *testing.T) { takeThirdWay(t, func(*world) {}) }
+
+func takeThirdWay(t *testing.T, meanwhile func(*world)) {
 	t.Parallel()
 	for s := (setup{dests: 400}); s.plan.Seed < 30; s.plan.Seed++ {
 		w := newWorld(t, s)
 		id, _ := w.westEvent()
+		meanwhile(w)
 		w.run(time.Minute)
 		w.reroute(everywhere, "d1 d2 d3", "f1 "+w.spell(w.event(id).Leads[0].Hop)+" f2")
 		w.run(time.Minute)

@@ -9,6 +9,11 @@ import (
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
+// A new leader cannot tell a hop that has fallen silent from one that only stale imports had.
+func TestAThirdWayThroughASiteIsNoRepairAfterAnElection(t *testing.T) {
+	takeThirdWay(t, (*world).elect)
+}
+
 func TestAThirdWayThatALinksRepairTakesForSecondsIsNoEvent(t *testing.T) {
 	play(t, setup{dests: 400}, func(w *world) {
 		w.westEvent()

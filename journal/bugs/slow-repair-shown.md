@@ -13,3 +13,7 @@ On the detour of a change that other ASes had to agree on, it also waits 20 s. P
 **Tests.** Those of `hosts_test.go`.
 
 **Cost.** A true failure of such a detour is shown, and pages, 20 s later, or 30 s while the host's paths are returning. If the host is mended meanwhile, the link's other paths get their event up to 40 s after that. [Figures](../undo-and-repair.md).
+
+**Hosts that did not look slow.** A change that is found late seems to have come at once, so its repair got no wait. An event of a host's paths now also waits if nothing has failed: no link has lost all its paths, and no router drops them.
+Loops wait 30 s there, and at that time three traces in a row that found paths home drop the event. The cost is that a true change of some of a detour's paths is shown some 20 s later.
+`TestAThirdWayThatARepairGivesSomePathsIsNoEvent`, `TestLoopsOfALongRepairAreNoEvent` and `TestAnEventWhoseFewTracesAllFindItsHostsPathsHomeIsNeverShown` show those, and `TestALastingChangeOfSomePathsOnADetourIsShown` the cost.
