@@ -46,6 +46,7 @@ var issues = map[string]show{
 	"rationing-host-goes-dark":  goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":      goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"loss-revives-removed":      goTest("internal/server/lead", "TestAnOldCopyLosesALargeRemovalOfWhichOnePathWasImportedAgain"),
+	"second-loss-revives":       goTest("internal/server/lead", "TestABetterCopyAtASecondLossLosesAnImportThatWasRemoved"),
 	"survivors-take-writes":     survivorsTakeWrites,
 	"all-go-back-unnoticed":     goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
 	"clock-far-ahead":           goTest("internal/server/clock", "TestAClockThatWentFarAheadComesBack"),

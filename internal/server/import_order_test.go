@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"testing"
@@ -11,12 +12,15 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wanted"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
-// Once a removal is confirmed it may land, though its caller gives up and goes on to import.
-func TestAnImportComesAfterARemovalThatIsStillOnItsWay(t *testing.T) {
-	t.Parallel()
+// leadingAlone returns a running server that leads the catalog and one shard.
+func leadingAlone(t *testing.T) *Server {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -32,6 +36,42 @@ func TestAnImportComesAfterARemovalThatIsStillOnItsWay(t *testing.T) {
 	for s.Ready(t.Context()) != nil || !s.leaders.At(0).shard.term.Load().live() || !s.replicas.catalog.term.Load().live() {
 		time.Sleep(leaderPoll)
 	}
+	return s
+}
+
+// To a leader, an old copy is a shard that lacks a forgotten edit, and has a path that the roll does not.
+// The next round brings it in line, and may happen to come before an import: so there are many.
+func TestAnImportComesAfterAnOldCopyIsBroughtInLine(t *testing.T) {
+	t.Parallel()
+	s := leadingAlone(t)
+	check := func(_ any, err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	lists := shard.NewLists([]route.VP{"vp"})
+	lists.Of["vp"].NoOthers = true
+	for edit := uint64(1); edit <= 20; edit++ {
+		roll, err := codec.Marshal(map[int]any{1: map[route.VP]bool{"vp": false}, 2: edit, 3: lists})
+		check(nil, err)
+		swap := &catalog.Swap{Key: "roll/0", New: roll}
+		check(s.ReadCatalog(t.Context(), func(c *catalog.State) { swap.Old = c.Setting(swap.Key) }))
+		check(s.Commit(t.Context(), &catalog.Entry{Swap: swap, ForgetEdits: edit}))
+
+		dest := fmt.Sprint("203.0.113.", edit)
+		trace := &api.Route{Hops: []string{"192.0.2.1"}, MeasuredAt: timestamppb.New(time.Now().Add(-time.Hour))}
+		check(s.Import(t.Context(), &api.ImportRequest{Records: []*api.Record{{VantagePoint: "vp", Destination: dest, Route: trace}}}))
+		var forgotten uint64
+		check(s.ReadCatalog(t.Context(), func(c *catalog.State) { forgotten = c.ForgottenEdits() }))
+		check(nil, s.awaitEdit(t.Context(), forgotten, nil))
+		check(s.GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: "vp", Destination: dest}))
+	}
+}
+
+// Once a removal is confirmed it may land, though its caller gives up and goes on to import.
+func TestAnImportComesAfterARemovalThatIsStillOnItsWay(t *testing.T) {
+	t.Parallel()
+	s := leadingAlone(t)
 	_, leave, err := s.catalogWrites.enter(t.Context(), &s.replicas.catalog.member)
 	if err != nil {
 		t.Fatal(err)

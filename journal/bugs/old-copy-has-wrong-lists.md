@@ -21,6 +21,6 @@ It also showed that removed destinations came back if they had been added with `
 
 A roll can only lack a copy's imports if the shard lost data between the two. So the roll now has the date of the shard's last loss, and overrules an older copy that has the same date.
 Reading that change showed a race. An import waited only for the edits that the catalog still kept, so it could be acknowledged just before an old copy was brought in line, and be removed by that.
-It now waits for the forgotten ones too. That window is a leader's first round, and has no test.
+It now waits for the forgotten ones too. That window is a leader's first round: see `TestAnImportComesAfterAnOldCopyIsBroughtInLine`.
 
 **Left** (`loss-revives-removed`): lists that do not fit the roll, and a large removal of which one path was imported again.

@@ -29,8 +29,9 @@ type roll struct {
 	Lists *shard.Lists `cbor:"3,keyasint,omitempty"`
 	// Refilled dates the removal of each vantage point at which paths have been imported since. It begins with that version too.
 	Refilled map[route.VP]route.Time `cbor:"4,keyasint,omitempty"`
-	// Lost is the shard's last loss, which only that version logs. A copy from before it may have imports that the roll never knew.
-	Lost route.Time `cbor:"5,keyasint,omitempty"`
+	// Lost is the shard's last loss, which only that version logs. From is the copy that it then went on from.
+	Lost route.Time     `cbor:"5,keyasint,omitempty"`
+	From shard.Position `cbor:"6,keyasint,omitzero"`
 }
 
 // emptied reports whether a vantage point has been removed, and has had no path since.
@@ -77,7 +78,7 @@ func (l *Leader) Roll() *catalog.Swap {
 	if now == l.rolled || len(l.absentees(&n)) > 0 {
 		return nil
 	}
-	next := roll{Common: map[route.VP]bool{}, Refilled: map[route.VP]route.Time{}, Edited: n.roll.Edited, Lost: now.lost}
+	next := roll{Common: map[route.VP]bool{}, Refilled: map[route.VP]route.Time{}, Edited: n.roll.Edited, Lost: now.lost, From: l.state.WentOnFrom()}
 	for _, vp := range l.state.VPs() {
 		switch settings := n.rules.VPs[vp.Name]; {
 		case !vp.Removed && !settings.Removed:
@@ -92,7 +93,7 @@ func (l *Leader) Roll() *catalog.Swap {
 	if l.state.KnowsCommon() {
 		next.Lists = l.state.Lists(next.Common, rollAddrs)
 	}
-	if same, _ := codec.Marshal(next); bytes.Equal(same, n.rollSetting) { // plain data always encodes
+	if same, _ := codec.Marshal(next); bytes.Equal(same, n.rollSetting) && (next.Lists == nil || !n.removedSinceRoll()) { // plain data always encodes
 		if next.Lists != nil {
 			l.rolled = now
 		}
@@ -101,6 +102,13 @@ func (l *Leader) Roll() *catalog.Swap {
 	next.Edited = now.edited
 	setting, _ := codec.Marshal(next)
 	return &catalog.Swap{Key: rollKey(l.cfg.Plan.Shard), Old: n.rollSetting, New: setting}
+}
+
+// removedSinceRoll reports whether the roll needs a later date even if imports have left the lists as they were. A loss would replay the removal.
+func (n *news) removedSinceRoll() bool {
+	return slices.ContainsFunc(catalog.EditsAfter(n.edits, n.roll.Edited), func(e *edit.Edit) bool {
+		return len(e.RemoveVPs) > 0 || len(e.Remove) > 0 && !e.Withdrawn
+	})
 }
 
 func (l *Leader) hasMostOf(vp *shard.VantagePoint, list []route.Addr) bool {
@@ -143,8 +151,8 @@ func (l *Leader) align(e *shard.Entry) (upTo uint64, lists *shard.Lists) {
 	if l.state.Edited() < upTo {
 		names = l.enrolled(n)
 	}
-	if behind {
-		l.alignLists(e, names)
+	if l.state.Edited() < n.forgotten {
+		e.Edits = []*edit.Edit{l.forgottenEdit()}
 	}
 	// One with a list of its own waits for the kept edits, since some may be from before its time.
 	lacking := catalog.EditsAfter(n.edits, l.state.Edited())
@@ -152,6 +160,9 @@ func (l *Leader) align(e *shard.Entry) (upTo uint64, lists *shard.Lists) {
 		e.AddVPs = slices.DeleteFunc(e.AddVPs, func(name route.VP) bool { return !n.roll.Common[name] })
 	}
 	if !l.state.Follows(roster.SecondVersion) && l.cfg.Version < roster.SecondVersion && !n.wants {
+		if behind {
+			e.Tracking = l.commonFor(names, lacking)
+		}
 		return math.MaxUint64, nil
 	}
 	if lost > l.state.LostAt() {
@@ -192,10 +203,13 @@ func (l *Leader) noteExceptions(cat *catalog.State) {
 func (l *Leader) listsOf(names []route.VP) *shard.Lists {
 	n := &l.tray.news
 	lists, rolled := shard.NewLists(names), cmp.Or(n.roll.Lists, &shard.Lists{})
+	fresh := n.freshSinceRoll()
 	for _, name := range names {
-		var lacking uint64
-		if list := rolled.Of[name]; list != nil {
-			lists.Of[name].Only, lists.Of[name].NoOthers, lacking = list.Only, list.NoOthers && l.missesRemovals(name), list.Lacking
+		to := lists.Of[name]
+		to.Rest = n.roll.Common[name]
+		list := rolled.Of[name]
+		if list != nil {
+			to.Only, to.NoOthers, to.KeepOwn = list.Only, list.NoOthers && l.olderThanRoll(), !l.rollKnewImports(name)
 			for place, dest := range rolled.Addrs {
 				if has := list.Has.ContainsInt(place); has || list.Lacks.ContainsInt(place) {
 					lists.Set(name, dest, has, list.Owns(place))
@@ -203,31 +217,52 @@ func (l *Leader) listsOf(names []route.VP) *shard.Lists {
 			}
 		}
 		if n.exceptions != nil {
-			n.addExceptions(lists, name, lacking)
+			n.addExceptions(lists, name, list, fresh)
 		}
 	}
 	return lists
 }
 
-// missesRemovals reports whether the copy is surely older than the roll, so that what only the copy has was removed on purpose.
-func (l *Leader) missesRemovals(name route.VP) bool {
-	r := &l.tray.news.roll
-	_, refilled := r.Refilled[name]
-	return !l.knewCommon || l.editedAtStart < r.Edited && (refilled || l.lostAtStart == r.Lost)
+func (l *Leader) olderThanRoll() bool {
+	return !l.knewCommon || l.editedAtStart < l.tray.news.roll.Edited
 }
 
-// addExceptions knows that no removed path has been imported since, if the roll counted just as many lacking.
-func (n *news) addExceptions(lists *shard.Lists, name route.VP, lacking uint64) {
+// rollKnewImports reports whether the roll comes of a shard that once had all of an older copy's imports.
+// Those that only the copy has were then removed on purpose, and not lost.
+func (l *Leader) rollKnewImports(name route.VP) bool {
+	r, at := &l.tray.news.roll, l.startedAt
+	if at.Lost > r.Lost { // an earlier leader has begun to bring it in line
+		at = l.state.WentOnFrom()
+	}
+	_, refilled := r.Refilled[name]
+	return !l.knewCommon || refilled || at.Lost == r.Lost || at.Lost == r.From.Lost && at.Entries <= r.From.Entries
+}
+
+// freshSinceRoll returns what the common list has gained too late for the roll to say who lacks it.
+func (n *news) freshSinceRoll() map[route.Addr]bool {
+	fresh := map[route.Addr]bool{}
+	for _, e := range catalog.EditsAfter(n.edits, n.roll.Edited) {
+		for _, dest := range e.Add[:e.Fresh] {
+			fresh[dest] = true
+		}
+	}
+	return fresh
+}
+
+// addExceptions takes a removal from the wants only where the roll is silent, since the path may have been imported again.
+// None was, if the roll counted just as many lacking.
+func (n *news) addExceptions(lists *shard.Lists, name route.VP, rolled *shard.List, fresh map[route.Addr]bool) {
+	whole := rolled != nil && (rolled.Only || n.roll.Common[name] && rolled.Lacking == 0)
 	var removed []route.Addr
 	for dest, has := range n.exceptions.Exceptions(name) {
 		if has {
 			lists.Set(name, dest, true, false)
-		} else {
+		} else if !whole || fresh[dest] {
 			removed = append(removed, dest)
 		}
 	}
 	for _, dest := range removed {
-		if uint64(len(removed)) == lacking {
+		if rolled != nil && uint64(len(removed)) == rolled.Lacking {
 			lists.Set(name, dest, false, false)
 		} else {
 			lists.Remove(name, dest)
@@ -235,27 +270,31 @@ func (n *news) addExceptions(lists *shard.Lists, name route.VP, lacking uint64) 
 	}
 }
 
-func (l *Leader) alignLists(e *shard.Entry, names []route.VP) {
+// commonFor stands in for the lists before the second cluster version. It acts ahead of the edits, so it leaves out
+// the vantage points that those will welcome back.
+func (l *Leader) commonFor(names []route.VP, lacking []*edit.Edit) *shard.Tracking {
 	n := &l.tray.news
-	added, removed := l.state.CompareCommon(n.common)
-	takers := slices.DeleteFunc(slices.Clone(names), func(name route.VP) bool { return !n.roll.Common[name] })
-	// The copy may lack some that have been given back since. The lists then take what is still not wanted.
-	if n.roll.Lists != nil || slices.ContainsFunc(takers, func(name route.VP) bool { vp := l.state.VP(name); return vp == nil || vp.Routes.Tracked().IsEmpty() }) {
-		added = n.common
+	takers := slices.DeleteFunc(slices.Clone(names), func(name route.VP) bool {
+		welcomes := func(e *edit.Edit) bool { return slices.Contains(e.AddVPs, name) && slices.Contains(e.Removed, name) }
+		vp := l.state.VP(name)
+		return !n.roll.Common[name] || (vp == nil || vp.Routes.Tracked().IsEmpty()) && slices.ContainsFunc(lacking, welcomes)
+	})
+	if len(takers) == 0 || len(n.common) == 0 {
+		return nil
 	}
-	if len(takers) > 0 && len(added) > 0 {
-		e.Tracking = &shard.Tracking{VPs: takers, Add: added}
-	}
-	if l.state.Edited() >= n.forgotten {
-		return
-	}
-	forgotten := &edit.Edit{Number: n.forgotten, Remove: removed, Withdrawn: true} // nothing tells any more who removed them
+	return &shard.Tracking{VPs: takers, Add: n.common}
+}
+
+// forgottenEdit stands in for the removals that the catalog no longer keeps.
+func (l *Leader) forgottenEdit() *edit.Edit {
+	n := &l.tray.news
+	forgotten := &edit.Edit{Number: n.forgotten, Remove: l.state.CommonBeyond(n.common), Withdrawn: true} // nothing tells any more who removed them
 	for _, vp := range l.state.VPs() {
 		if !vp.Removed && n.emptied(vp.Name) {
 			forgotten.RemoveVPs = append(forgotten.RemoveVPs, vp.Name)
 		}
 	}
-	e.Edits = []*edit.Edit{forgotten}
+	return forgotten
 }
 
 // withFiled adds to all the events in the catalog's memory those that are open in the shard, but closed so long ago that they have left it.

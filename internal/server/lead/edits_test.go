@@ -28,6 +28,7 @@ type follower struct {
 	index   int
 	term    probe.Term
 	log     [][]byte
+	lost    route.Time
 }
 
 func (f *follower) check(err error) {
@@ -41,17 +42,21 @@ func (f *follower) round(calls ...*probe.SyncRequest) {
 	f.check(f.Checkpoint()(f.rows))
 	f.check(f.Load(f.rows))
 	f.term++
-	l := Unplanned(Config{Plan: plan.Config{Shard: f.index, Shards: 2}, Term: f.term, Version: roster.LatestVersion}, f.State, Now{Time: start})
+	l := Unplanned(Config{Plan: plan.Config{Shard: f.index, Shards: 2}, Term: f.term, Lost: f.lost, Version: roster.LatestVersion}, f.State, Now{Time: start})
 	l.Brief(f.catalog)
 	if e := l.Open(Now{start, lease.Mono(1 << 40)}, calls).Entry; e != nil {
-		e.Version = roster.LatestVersion
-		data, err := codec.Marshal(e)
-		f.check(err)
-		_, err = f.Apply(data, f.rows)
-		f.check(err)
-		f.log = append(f.log, data)
+		f.commit(e)
 	}
 	f.catalog.Do(&catalog.Entry{Swap: l.Roll()})
+}
+
+func (f *follower) commit(e *shard.Entry) {
+	e.Version = roster.LatestVersion
+	data, err := codec.Marshal(e)
+	f.check(err)
+	_, err = f.Apply(data, f.rows)
+	f.check(err)
+	f.log = append(f.log, data)
 }
 
 func (f *follower) catchUp() {
@@ -243,7 +248,7 @@ func (f *follower) imports(vp route.VP, hosts ...byte) {
 	for _, n := range hosts {
 		e.Records = append(e.Records, route.Record{VP: vp, Dest: host(9, n), Trace: route.Trace{Route: route.Route{Hops: []route.Addr{host(9, n)}, Stop: route.Reached}, At: start}})
 	}
-	f.Do(e, f.rows)
+	f.commit(e)
 }
 
 func (f *follower) wantAt(vp route.VP, hosts ...byte) {

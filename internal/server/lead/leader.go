@@ -86,7 +86,7 @@ type Leader struct {
 	openAtStart   []event.ID
 	vpsAtStart    []route.VP
 	editedAtStart uint64
-	lostAtStart   route.Time
+	startedAt     shard.Position
 	knewCommon    bool
 	// rolled is as it was when the roll was last found up to date.
 	rolled rolled
@@ -120,7 +120,7 @@ func New(cfg Config, state *shard.State, cat *catalog.State, now Now) (*Leader, 
 func Unplanned(cfg Config, state *shard.State, now Now) *Leader {
 	l := &Leader{cfg: cfg, state: state, since: now.Mono, nextOrder: cfg.Term.FirstOrder()}
 	l.tray.probers = map[route.VP]*Prober{}
-	l.editedAtStart, l.lostAtStart, l.knewCommon = state.Edited(), state.LostAt(), state.KnowsCommon()
+	l.editedAtStart, l.startedAt, l.knewCommon = state.Edited(), state.Position(), state.KnowsCommon()
 	for _, vp := range state.VPs() {
 		l.vpsAtStart = append(l.vpsAtStart, vp.Name)
 	}

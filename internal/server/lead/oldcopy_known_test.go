@@ -9,3 +9,7 @@ func TestAnOldCopyLosesALargeRemovalOfWhichOnePathWasImportedAgain(t *testing.T)
 		t.Errorf("it tracks %d paths", n)
 	}
 }
+
+func TestABetterCopyAtASecondLossLosesAnImportThatWasRemoved(t *testing.T) {
+	afterABetterCopy(t, func(f *follower) { f.imports("a", 2) }).wantAt("a", 1)
+}

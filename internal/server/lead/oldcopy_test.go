@@ -3,6 +3,7 @@ package lead
 import (
 	"testing"
 
+	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/replica/roster"
@@ -135,4 +136,61 @@ func TestACopyFromBeforeALossKeepsTheImportsThatWereLost(t *testing.T) {
 	f.Do(&shard.Entry{Now: start, Version: roster.LatestVersion, Lost: start}, f.rows)
 	f.list(byHand, []route.VP{"a"}, 3)
 	f.goBackTo(best).wantAt("a", 1, 2, 3)
+}
+
+func TestARemovalAndAnImportBetweenTwoRollsOutlastALoss(t *testing.T) {
+	f := newFollower(t)
+	f.list(byHand, nil, 1, 2)
+	f.meet("c")
+	f.list(byHand, []route.VP{"c"}, -1)
+	f.commit(&shard.Entry{Now: start, Edits: f.catalog.Edits()})
+	f.imports("c", 1)
+	f.round()
+	f.State, f.rows = shard.NewInMemory()
+	f.catchUp()
+	f.wantAt("c", 1, 2)
+}
+
+// afterABetterCopy returns a shard that lost everything after a path was removed, and then went on from a copy that has the path.
+func afterABetterCopy(t *testing.T, add func(*follower)) *follower {
+	return goneBack(t, func(f *follower) {
+		f.list(byHand, []route.VP{"a"}, 1)
+		add(f)
+		f.catchUp()
+	}, func(f *follower) {
+		f.list(byHand, []route.VP{"a"}, -2)
+		f.catchUp()
+		f.State, f.rows = shard.NewInMemory()
+	})
+}
+
+func TestABetterCopyAtASecondLossLosesADestinationThatWasRemoved(t *testing.T) {
+	afterABetterCopy(t, func(f *follower) { f.list(byHand, []route.VP{"a"}, 2) }).wantAt("a", 1)
+}
+
+func TestBeforeTheUpgradeEndsAVantagePointThatWasSetAgainGetsTheWholeList(t *testing.T) {
+	f, vps := newFollower(t), []route.VP{"a"}
+	round := func() {
+		l := Unplanned(Config{Plan: plan.Config{Shard: f.index, Shards: 2}, Term: 1, Version: roster.FirstVersion}, f.State, Now{Time: start})
+		l.Brief(f.catalog)
+		e := l.Open(Now{start, lease.Mono(1 << 40)}, nil).Entry
+		e.Version = roster.FirstVersion
+		f.Do(e, f.rows)
+		f.catalog.Do(&catalog.Entry{Swap: l.Roll()})
+	}
+	enrol := func(e edit.Edit) {
+		f.catalog.Do(&catalog.Entry{Now: start, Edit: &e, Rules: &catalog.RuleChange{VPs: vps, Removed: new(e.RemoveVPs != nil)}})
+	}
+	enrol(edit.Edit{AddVPs: vps})
+	f.list(catalog.Entry{}, nil, 1, 2)
+	enrol(edit.Edit{RemoveVPs: vps})
+	copied := f.catalog.Edits()
+	f.list(catalog.Entry{}, nil, -1)
+	f.list(catalog.Entry{}, nil, 1)
+	enrol(edit.Edit{AddVPs: vps})
+	round()
+	f.State, f.rows = shard.NewInMemory()
+	f.Do(&shard.Entry{Now: start, Version: roster.FirstVersion, Edits: copied}, f.rows)
+	round()
+	f.wantAt("a", 1, 2)
 }

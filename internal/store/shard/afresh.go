@@ -19,7 +19,21 @@ type origin struct {
 	Spanning []uint64 `cbor:"4,keyasint,omitempty"`
 	// Common holds those of its destinations that are in the common list. It is replaced and never modified.
 	Common *roaring.Bitmap `cbor:"3,keyasint,omitzero"`
+	// From is the copy from which it went on at the last loss.
+	From Position `cbor:"5,keyasint,omitzero"`
 }
+
+// Position is a point in a shard's history, which forks at each loss.
+type Position struct {
+	Lost    route.Time `cbor:"1,keyasint,omitempty"`
+	Entries uint64     `cbor:"2,keyasint,omitempty"`
+}
+
+// Position returns where the shard is now.
+func (s *State) Position() Position { return Position{s.origin.Lost, s.version} }
+
+// WentOnFrom returns where it was just before its last loss was logged.
+func (s *State) WentOnFrom() Position { return s.origin.From }
 
 // LostAt returns when the shard last went on without some of its data, or zero.
 func (s *State) LostAt() route.Time { return s.origin.Lost }
@@ -50,18 +64,15 @@ func (s *State) KnowsCommon() bool { return s.origin.Common != nil }
 // CommonSize counts the common list, which the shard must know.
 func (s *State) CommonSize() int { return int(s.origin.Common.GetCardinality()) }
 
-// CompareCommon returns what a sorted list has gained and lost against the common list as the shard knows it.
-func (s *State) CompareCommon(list []route.Addr) (added, removed []route.Addr) {
+// CommonBeyond returns what a list lacks of the common list as the shard knows it.
+func (s *State) CommonBeyond(list []route.Addr) (beyond []route.Addr) {
 	if !s.KnowsCommon() {
-		return list, nil
+		return nil
 	}
 	for d := range routeset.Dests(roaring.AndNot(s.origin.Common, s.numbersOf(list))) {
-		removed = append(removed, s.table.Addr(d))
+		beyond = append(beyond, s.table.Addr(d))
 	}
-	return slices.DeleteFunc(slices.Clone(list), func(dest route.Addr) bool {
-		d, ok := s.table.DestOf(dest)
-		return ok && s.origin.Common.Contains(uint32(d))
-	}), removed
+	return beyond
 }
 
 func (s *State) numbersOf(list []route.Addr) *roaring.Bitmap {
@@ -115,7 +126,7 @@ func (v *VantagePoint) own() *roaring.Bitmap { return cmp.Or(v.Own, roaring.New(
 // noteOrigin comes after an entry's edits.
 func (a *applier) noteOrigin(e *Entry) {
 	if e.Lost > a.origin.Lost {
-		a.origin.Lost = e.Lost
+		a.origin.From, a.origin.Lost = Position{a.origin.Lost, a.version - 1}, e.Lost
 		a.origin.noteClosed(a.closed...)
 	}
 	if e.ListsCommon && !a.out.Unfinished {

@@ -203,7 +203,7 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 	a.manage(e)
 	a.follow(e.Edits, e.Common)
 	if a.noteOrigin(e); e.Lists != nil && !a.out.Unfinished {
-		a.relist(e.Lists)
+		a.relist(e.Lists, e.Common)
 	}
 	a.importRecords(e.Records)
 	if len(e.Pack) > 0 {

@@ -32,6 +32,10 @@ type List struct {
 	NoOthers bool `cbor:"6,keyasint,omitempty"`
 	// Lacking counts what it lacks of the common list, if that did not fit.
 	Lacking uint64 `cbor:"7,keyasint,omitempty"`
+	// Rest says that it has all of the common list that is not in Lacks or Removed.
+	Rest bool `cbor:"8,keyasint,omitempty"`
+	// KeepOwn exempts from NoOthers the paths that no want began.
+	KeepOwn bool `cbor:"9,keyasint,omitempty"`
 }
 
 // NewLists returns lists that say nothing yet of some vantage points.
@@ -123,15 +127,22 @@ func (s *State) Lists(mostly map[route.VP]bool, most uint64) *Lists {
 }
 
 // relist removes no path outside the common list without NoOthers, since the shard's copy may know of more than the lists do.
-func (a *applier) relist(l *Lists) {
+func (a *applier) relist(l *Lists, common []route.Addr) {
 	for _, name := range slices.Sorted(maps.Keys(l.Of)) {
 		list := l.Of[name]
 		has, unwanted := l.addrs(list.Has), roaring.And(a.origin.Common, a.numbersOf(l.addrs(list.Lacks)))
 		if a.track(&Tracking{VPs: []route.VP{name}, Add: has}); list.Only {
 			unwanted = roaring.AndNot(a.origin.Common, a.numbersOf(has))
 		}
+		if list.Rest {
+			a.track(&Tracking{VPs: []route.VP{name}, Add: common})
+		}
 		if list.NoOthers {
-			unwanted.Or(roaring.AndNot(a.VP(name).Routes.Tracked(), roaring.Or(a.origin.Common, a.numbersOf(has))))
+			kept := roaring.Or(a.origin.Common, a.numbersOf(has))
+			if list.KeepOwn {
+				kept.Or(a.VP(name).own())
+			}
+			unwanted.Or(roaring.AndNot(a.VP(name).Routes.Tracked(), kept))
 		}
 		if list.Removed != nil {
 			unwanted.Or(roaring.FastAnd(a.origin.Common, a.numbersOf(l.addrs(list.Removed)), a.VP(name).Routes.Unrouted()))
