@@ -28,7 +28,6 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Tests**
 - `TestReadsAboutPathsFindTheServersThatHoldThem` failed once under the race detector at a load of 146, and not in 80 more runs. By reading, its client shunned a server until three checks in a row were quick. Each try now has a new client.
-- `TestAnEarlierReleasesDirectoriesOpenWhole` once had 183 as an open round's `missing_at_most`, where 0.3.0 had said 146. By reading, a new leader had added 37 candidates, which the test now allows for. It was not reproduced.
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
   At a load of 200, a server that it had restarted once stayed `unreachable` for over a minute. Its log was not kept, and the cause is not known. The test now prints the logs.

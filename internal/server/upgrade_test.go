@@ -277,7 +277,6 @@ func (r *released) wantWhole(c *servertest.Cluster) {
 			// A leader withholds an open round's audit while the pool has been silent for some seconds.
 			servertest.Await(r.t, "an open round's audit", func() bool {
 				response = a.askAgain(r.t, address)
-				discountNewCandidates(response, a.Response)
 				where = lacks(response, a.Response, "")
 				return !strings.Contains(where, ".tally.audit.") || !slices.ContainsFunc(openEvents(response), unaudited)
 			})
@@ -334,27 +333,6 @@ func dropWithheldAudits(responses ...map[string]any) {
 			tally, _ := e["tally"].(map[string]any)
 			for _, field := range []string{"audit", "completeness", "missing"} {
 				delete(tally, field)
-			}
-		}
-	}
-}
-
-// discountNewCandidates takes out of an open event's audit the candidates that a new leader has added. Each must count as unsampled, and as perhaps missing.
-func discountNewCandidates(got, want map[string]any) {
-	const mostAdded = 37 // as seen in the data of format 3
-	auditOf := func(e map[string]any) map[string]any {
-		audit, _ := e["tally"].(map[string]any)["audit"].(map[string]any)
-		return audit
-	}
-	for _, e := range openEvents(got) {
-		for _, earlier := range openEvents(want) {
-			is, was := auditOf(e), auditOf(earlier)
-			if e["id"] != earlier["id"] || is == nil || was == nil {
-				continue
-			}
-			added := min(max(is["candidates"].(float64)-was["candidates"].(float64), 0), mostAdded)
-			for _, field := range []string{"candidates", "unsampled", "missing_at_most"} {
-				is[field] = is[field].(float64) - added
 			}
 		}
 	}

@@ -71,6 +71,7 @@ func Succeed(earlier, own ledger.Audit) ledger.Audit {
 	// It does not speak for the paths that have become candidates since, or are no longer reported.
 	unknown := own.Candidates - earlier.Candidates + withdrawn
 	earlier.Candidates, earlier.Open, earlier.Unknown = own.Candidates, earlier.Open+unknown, earlier.Unknown+unknown
+	earlier.Blind = 0 // it was withheld for want of candidates, which are now counted
 	was, told := Bound(earlier)
 	if is, _ := Bound(own); told && was < is && own.Misses <= earlier.Misses {
 		return earlier

@@ -127,5 +127,9 @@ func TestANewLeaderVouchesForNoMoreThanEitherLookedAt(t *testing.T) {
 		if got, _ := Bound(Succeed(earlier, c.own)); got != c.want {
 			t.Errorf("one that %s says that at most %d are missing, want %d", name, got, c.want)
 		}
+		withheld := earlier
+		if withheld.Blind = 1; Succeed(withheld, c.own) != Succeed(earlier, c.own) {
+			t.Errorf("one that %s loses the samples of an audit that was withheld at the failover", name)
+		}
 	}
 }
