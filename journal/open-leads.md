@@ -37,6 +37,7 @@ Faults that independent models saw while testing format 3, and that have neither
   `TestAFloodIsRefusedAndSparesTheRest` counted over 128 open streams. None was traced.
 
 **Outages and their reports**
+- An outage can page twice within seconds, under its own event and under an earlier one that has some of its paths: once on a detour (FRR), and when what a repair left dark grows with the relapse.
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.
 - Where probes are scarce, a second hole on another branch of one AS can still join the first one's round in its first two minutes. Webhooks then get `updated`.
 

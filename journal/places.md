@@ -37,3 +37,4 @@ A router that speaks of another link that the same paths left outweighs a guess 
 **Cost.** Without feeds, work on one of several links in a row now pages whenever the guess is on the detour. So does work that no router logs, if the next link was spoken of in the two minutes before. Neither rate was measured.
 
 **Left.** With no router's word, a fault that is guessed to be on the window's link is covered. Its traces are those of the work itself, so paging for it would page for all work on such links.
+That was tried: a window covered no guess while another suspect link had been left by the same paths. On FRR, with syslog and BMP, draining the window's own core link by its metric then paged, which it otherwise does not. So it was not kept.

@@ -42,6 +42,8 @@ var issues = map[string]show{
 	"healthy-link-blamed":       goTest("internal/quality", "TestManyRationingRoutersAreNoLossToUDPEither"),
 	"slow-across-failover":      goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),
 	"silent-customer-refused":   goTest("internal/plan", "TestARouterThatHasAlwaysRefusedOthersBeginsToRefuseSilentDestinations"),
+	"refused-steps-never-page":  goTest("internal/alert/oncall", "TestAnOutageThatIsRefusedInStepsTooSmallForARulePages"),
+	"paged-on-inference":        goTest("internal/alert/oncall", "TestPathsThatAreOnlyInferredFromAFewDarkOnesDoNotPage"),
 	"faster-called-slower":      goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":  goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":      goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),

@@ -18,6 +18,8 @@ import (
 const (
 	// UnheardFor lets a prober restart, or find another server, without a page.
 	UnheardFor = time.Minute
+	// HeardFor is longer than a new prober takes to find that its gateway is dead.
+	HeardFor = 25 * time.Second
 	// unheardTogether is how far apart the probers that one fault silences may be found so.
 	unheardTogether = 15 * time.Second
 )
@@ -27,6 +29,8 @@ type Caller struct {
 	*api.VantagePoint
 	// Since is when this server first found it online, or not, as it is now.
 	Since route.Time
+	// Before is the Since before that, or zero.
+	Before route.Time
 	// Weight is the most that its paths can weigh.
 	Weight float64
 	// Excused says that a window allows it to be cut off.
@@ -81,7 +85,7 @@ func (cs RollCall) rules(cfg Config, look *Look, all RollCall) (names []string) 
 // followUnheard lets go of each vantage point once it has been heard for the hold, so that it can page again.
 func (s *State) followUnheard(cfg Config, look *Look, a *Alert) {
 	left := slices.DeleteFunc(slices.Clone(look.RollCall), func(c Caller) bool {
-		return !slices.Contains(a.Unheard, c.GetName()) || c.GetOnline() && look.At.Sub(c.Since) >= cfg.hold()
+		return !slices.Contains(a.Unheard, c.GetName()) || c.GetOnline() && look.At.Sub(c.Since) >= max(cfg.hold(), HeardFor)
 	})
 	switch {
 	case len(left) == len(a.Unheard) || a.justSilent(look):

@@ -16,4 +16,4 @@ The same goes for a rule that had ended while another held the alert. On FRR, a 
 
 **Cost.** A webhook gets a `closed` notice while paths are dark. It says why, and the `opened` follows at once.
 
-**Afterwards.** An independent model showed that one customer's new page used up another's, and that paths inferred from a customer's few dark ones paged that customer again. What holds an alert is now counted for each rule, and a guess is not enough.
+**Afterwards.** An independent model showed that one customer's new page used up another's, and that paths inferred from a customer's few dark ones paged that customer again. What holds an alert is now counted for each rule, and a guess is not enough. If the guess is a new event's, it still pages: `paged-on-inference`.

@@ -27,8 +27,13 @@ func (w *watcher) callRoll(l *looking) (alert.RollCall, error) {
 		if roll[i] = (alert.Caller{VantagePoint: vp, Since: l.now}); !vp.GetOnline() {
 			roll[i].Excused, roll[i].Weight = l.mayBeCutOff(vp), float64(vp.GetPaths())+l.extraWeight()
 		}
-		if was, known := last[vp.GetName()]; known && was.GetOnline() == vp.GetOnline() {
-			roll[i].Since = was.Since
+		switch was, known := last[vp.GetName()]; {
+		case known && was.GetOnline() == vp.GetOnline():
+			roll[i].Since, roll[i].Before = was.Since, was.Before
+		case was.GetOnline() && was.Before != 0 && l.now.Sub(was.Since) < alert.HeardFor:
+			roll[i].Since = was.Before
+		default:
+			roll[i].Before = was.Since
 		}
 		w.callers[vp.GetName()] = roll[i]
 	}

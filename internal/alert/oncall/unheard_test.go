@@ -142,3 +142,15 @@ func TestWorkOnASitesGatewayExcusesItsSilence(t *testing.T) {
 		s.expect(want)
 	}
 }
+
+func TestAProberThatIsRestartedBehindADeadGatewayPagesOnce(t *testing.T) {
+	s := newSites(t)
+	s.watcher.setup.Load().Hold = new(5 * time.Second)
+	for range 4 {
+		s.probing[0].Online = false
+		s.run(30 * time.Second)
+		s.probing[0].Online = true
+		s.run(12 * time.Second)
+	}
+	s.expect("opened")
+}

@@ -1,0 +1,35 @@
+//go:build knownissues
+
+package oncall
+
+import (
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+)
+
+func TestAnOutageThatIsRefusedInStepsTooSmallForARulePages(t *testing.T) {
+	s := newScene(t, fifteen)
+	s.watcher.host = twoEvents{scene: s}
+	for range 2 {
+		s.drop(2, 3)
+		s.paths[0].NewRoute.Stop = api.Stop_STOP_UNREACHABLE // they share it
+		s.run(time.Minute)
+	}
+	s.expect("opened")
+}
+
+// A fix must have some of them traced first, and here those find them at home.
+func TestPathsThatAreOnlyInferredFromAFewDarkOnesDoNotPage(t *testing.T) {
+	s := newScene(t, fifteen)
+	s.refuse("ams", 4)
+	home, guess := s.paths[0].GetOldRoute(), s.way(1, 2)
+	guess.Predicted = true
+	s.move("ams", 40, home, guess)
+	for _, p := range s.paths[4:] {
+		p.Route, p.State = home, api.PathState_PATH_STATE_INFERRED_CHANGED
+	}
+	s.run(20 * time.Second)
+	s.expect("")
+}
