@@ -38,7 +38,7 @@ var issues = map[string]show{
 	"stories-on-lucky-seeds":    goTest("internal/plan", "TestStoriesHoldOnTwentySeeds"),
 	"open-after-repair":         goTest("internal/plan", "TestALinkIsSeenMendedThoughALaterChangeKeepsItsPathsAway"),
 	"changed-never-moved":       score("knownissues/lost-way.yaml", "false_changed", 0, 200151),
-	"cold-start-wrong-current":  score("knownissues/cold-start.yaml", "wrong_current", 0, 23, 28, 26, 27, 30, 31, 32, 12, 3035, 1, 2, 3),
+	"cold-start-wrong-current":  score("knownissues/cold-start.yaml", "wrong_current", 0, 318, 354, 360),
 	"healthy-link-blamed":       goTest("internal/quality", "TestManyRationingRoutersAreNoLossToUDPEither"),
 	"slow-across-failover":      goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),
 	"silent-customer-refused":   goTest("internal/plan", "TestARouterThatHasAlwaysRefusedOthersBeginsToRefuseSilentDestinations"),

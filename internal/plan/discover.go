@@ -128,3 +128,12 @@ func (p *Planner) beforeRemoval(v *vantage, d routeset.Dest) (route.Route, bool)
 	}
 	return route.Route{}, false
 }
+
+// sawLittle reports whether most paths had no route as an event began. It may then be an incident, however few it lists.
+func (e *dossier) sawLittle() bool {
+	tracked := 0
+	for _, v := range e.p.vantages {
+		tracked += int(v.Routes.Tracked().GetCardinality())
+	}
+	return 2*e.audit.result.Unrouted > tracked
+}

@@ -16,6 +16,14 @@ that were first found in between are on the detour too.
 The leader names up to 32 such hops as it closes the round. Imports are left alone, and so is a vantage point that has had no new route for half an hour.
 A background change names no busy hop, or the thousands of them would doubt everything.
 
-## What is left
+## An incident that passes for a background change
 
-The 15 were not studied. Eight unseen seeds (10003 to 10031) had 2.
+While few paths have a route, a failed link may list one destination. Its undo then doubted only that destination and its own detours' hops.
+An event that began while most paths had no route now ends as an incident does. `TestDetoursThatAreDiscoveredDuringASmallEventAreDoubtedWhenItEnds` shows it.
+
+| `cold-start.yaml`, seeds 300 to 323 | Runs with a wrong current route | Such routes | True routes not current | Paths discovered |
+|---|---|---|---|---|
+| Before | 5 | 16 | 4.5% | 27.4% |
+| After | 1 | 1 | 5.3% | 27.3% |
+
+The one that is left was not studied. Nor was the cost at full size, where more background changes are undone.
