@@ -32,7 +32,7 @@ var issues = map[string]show{
 	"breaks-current-late":       goTest("internal/plan", "TestRefusedRoutesAreCurrentWithinAMinuteAndStaySo"),
 	"multipath-starves":         goTest("internal/prober", "TestADeadGatewayOfSeveralWithManyDestinationsLeavesOtherPathsTheirShare"),
 	"imported-on-detour":        goTest("internal/plan", "TestImportsOfADetourJustBeforeTheFailureMakeNoEventOfTheRepair"),
-	"false-stays":               goTest("internal/store/shard", "TestAZonesUnprobedPathsAreNotCalledUnchanged"),
+	"false-stays":               goTest("internal/plan", "TestAPathThatANewLinkDrawsFromAnotherHopIsNotCalledUnchanged"),
 	"repair-shown-as-event":     goTest("internal/plan", "TestAThirdWayThatALinksRepairTakesForSecondsIsNoEvent"),
 	"wrong-old-route":           goTest("internal/plan", "TestARouteThatAPathHadLeftUnnoticedIsNoMeasuredOldRoute"),
 	"stories-on-lucky-seeds":    goTest("internal/plan", "TestStoriesHoldOnTwentySeeds"),

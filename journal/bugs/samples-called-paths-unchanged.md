@@ -20,3 +20,10 @@ At first they gave way to the chores even there. The audit's check 4i then found
 [The figures](../claims-and-evidence.md#the-third-batch) are in the journal of claims.
 
 **What is left.** The account of a single change's zone still has the paths that no event lists as `inferred_unchanged`, by rule.
+
+## Zones, and other hops
+
+The account of a single change still called the unprobed paths across its zones `inferred_unchanged`. They are now `superseded`, as `TestAZonesOtherPathsGetAStateThatItsFateBearsOut` wants.
+
+Two drawn runs of 100 had 26 false stays, all drawn by a new link from a hop that was no site. [Checking every hop](../claims-and-evidence/sweep-every-hop.patch) in such events cured those two, but two of the next 50 had one each.
+The sweep took 38 s where its story allows 20, so that was taken out.

@@ -62,7 +62,7 @@ export const states = {
   no_answer: "Its probes drew no reply.",
   vantage_point_offline: "Its vantage point is not probing.",
   excluded: "Its destination must get no probe.",
-  superseded: "A later change overtook it.",
+  superseded: "It was not judged: a later change overtook it, or no sample speaks for it.",
   undone: "The event was over before its turn came.",
 };
 export type State = keyof typeof states;

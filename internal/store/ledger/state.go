@@ -33,7 +33,7 @@ const (
 	Offline
 	// Excluded paths may not be probed, or are no longer tracked.
 	Excluded
-	// Superseded paths were overtaken by a later change, or by the event settling.
+	// Superseded paths were overtaken by a later change or by the event settling, or no sample speaks for them.
 	Superseded
 	// Undone paths were still waiting when the event was undone.
 	Undone

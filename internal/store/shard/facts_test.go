@@ -308,7 +308,7 @@ func TestWhatHasExpiredIsFreed(t *testing.T) {
 
 func TestAZonesOtherPathsGetAStateThatItsFateBearsOut(t *testing.T) {
 	for fate, want := range map[FateKind]string{
-		NotSpreading: "not_spreading", InEvent: "inferred_unchanged", Undo: "inferred_unchanged", Correction: "inferred_unchanged", Balancing: "inferred_unchanged",
+		NotSpreading: "not_spreading", InEvent: "superseded", Undo: "superseded", Correction: "superseded", Balancing: "superseded",
 	} {
 		f := newFixture(t)
 		f.load("vp", "A B C x", "A B C y")

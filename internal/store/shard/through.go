@@ -134,10 +134,8 @@ func (r ZoneRule) byRule() ledger.State {
 		return ledger.Pending
 	case NotSpreading:
 		return ledger.NotSpreading
-	case NoFate: // an import, or a trace that a later one had already overtaken
-		return ledger.Superseded
 	}
-	return ledger.InferredUnchanged
+	return ledger.Superseded // no probe of its own was sent, and no sample speaks for it
 }
 
 // Hops returns the hops that a vantage point's path must have crossed, at r.At-1, to intersect the zones.
