@@ -16,6 +16,7 @@ var issues = map[string]show{
 	"old-edit-taken-for-list":   goTest("internal/store/catalog", "TestAListLeavesARowThatWasAlsoAddedByHandBeforeTheUpgrade"),
 	"relapse-after-settling":    goTest("internal/plan", "TestAFailureSoonAfterTheRepairOfASettledOneIsAnEvent"),
 	"unwatched-work-found-late": goTest("internal/server/query", "TestUnwatchedWorkThatIsFoundLateGivesNoAllClear"),
+	"absent-site-vouched-for":   goTest("internal/server/query", "TestNobodyVouchesForAPrefixThatOnlyAnAbsentSiteCrosses"),
 	"excluded-counts-as-seen":   goTest("internal/server/query", "TestAReportDoesNotCountAPathWhileItIsExcluded"),
 	"security-limits":           goTest("internal/server/auth/gate", "TestACopyOfAStandingTokenDoesNotDisplaceASilentProber"),
 	"one-cause-two-events":      goTest("internal/lab/eval", "Test(ALinkThatFailsSlowlyIsOneEvent|OneLinksFailureIsOneEventOnASmallBudget)"),

@@ -13,7 +13,10 @@ by the routes that they had when it stopped. Some are traced as soon as it is ba
 **Weighed.** Counting every absent prober would fire `PathsNotBack` after each window of a large cluster, where some prober is always down. So one that was away from the start is left out while others cross the same hops.
 Comparing each path's route with the one from before would count every background change for good.
 
-**Tests.** `TestPathsAreNotBackFromWorkThatNobodyWatched`, `TestWhichAbsentProbersLeaveAWindowInDoubt` and `TestAWindowThatNobodyWatchedGivesNoAllClear`.
+**Found again.** A second model broke that in three ways. Others vouched for a hop that they did not cross, if they crossed another of the window's; each hop is now asked apart. A site that was cut off counted as watching. And one that was removed in the window held it for good.
+For an AS or a large prefix, any other site still vouches. The alternative was that one site with only imports keeps every such window from ending.
+
+**Tests.** `TestOthersVouchOnlyForTheHopsThatTheyCross`, `TestASiteThatIsCutOffLeavesAWindowInDoubtUntilItIsRemoved`, `TestPathsAreNotBackFromWorkThatNobodyWatched`, `TestWhichAbsentProbersLeaveAWindowInDoubt` and `TestAWindowThatNobodyWatchedGivesNoAllClear`.
 
 **Cost.** A prober that stops during a window, and is not back by its end, now fires `PathsNotBack`. A short outage at the end holds the notice for 30 s, and a silent shard until it answers.
 Paths cannot be listed by an AS or a large prefix that they cross, so such a window counts all of an absent vantage point's. A change that takes over 30 s to find is still missed.

@@ -119,8 +119,8 @@ func (d *Desk) longLapses(ctx context.Context, rounds []pastRound, vp string, no
 	long := map[route.VP][]digest.Stretch{}
 	for vp, its := range lapses {
 		for _, l := range its {
-			if l.To.Sub(l.From) > time.Minute {
-				long[vp] = append(long[vp], digest.Stretch(l))
+			if l.To.Sub(l.From) > time.Minute && !l.CutOff {
+				long[vp] = append(long[vp], digest.Stretch{From: l.From, To: l.To})
 			}
 		}
 		if last := len(long[vp]) - 1; last >= 0 && long[vp][last].To >= now {

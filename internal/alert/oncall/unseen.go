@@ -1,10 +1,13 @@
 package oncall
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
@@ -42,7 +45,7 @@ func (d *Desk) unseenOf(ctx context.Context, w *api.Window) (map[string]unseen, 
 	if err != nil {
 		return nil, err
 	}
-	all, doubted := map[string]unseen{}, uint32(0)
+	all := map[string]unseen{}
 	var absent []string
 	for vp, its := range lapses {
 		u, named := unseen{vp: string(vp)}, slices.Contains(w.GetVantagePoints(), string(vp))
@@ -60,11 +63,10 @@ func (d *Desk) unseenOf(ctx context.Context, w *api.Window) (map[string]unseen, 
 		}
 		allAlong := u.since < start
 		if u.since = max(u.since, start); now < u.until {
-			count, err := d.host.CountPaths(ctx, u.request())
-			if err != nil {
+			if u.paths, err = d.countUnseen(ctx, u); err != nil {
 				return nil, err
 			}
-			if u.paths, doubted = count.GetPaths(), doubted+count.GetPaths(); allAlong && !named && u.paths > 0 {
+			if allAlong && !named && u.paths > 0 {
 				absent = append(absent, u.vp)
 			}
 		}
@@ -74,13 +76,53 @@ func (d *Desk) unseenOf(ctx context.Context, w *api.Window) (map[string]unseen, 
 		return all, nil
 	}
 	// Some prober is always down. Others that cross the work speak for one that took no part in the window.
-	everywhere, err := d.host.CountPaths(ctx, unseen{through: all[absent[0]].through, since: start}.request())
-	for _, vp := range absent {
-		if everywhere.GetPaths() > doubted {
+	vouched, err := d.othersWatch(ctx, inv, w, all, absent)
+	if vouched {
+		for _, vp := range absent {
 			delete(all, vp)
 		}
 	}
 	return all, err
+}
+
+// countUnseen counts nothing for a vantage point that has no paths left, since it will never catch up.
+func (d *Desk) countUnseen(ctx context.Context, u unseen) (uint32, error) {
+	left, err := d.host.CountPaths(ctx, unseen{vp: u.vp}.request())
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return 0, nil
+	} else if left.GetPaths() == 0 {
+		return 0, err
+	}
+	count, err := d.host.CountPaths(ctx, u.request())
+	return count.GetPaths(), err
+}
+
+// othersWatch reports whether each of a window's hops that some absent vantage points cross is also crossed by one that is in no doubt.
+func (d *Desk) othersWatch(ctx context.Context, inv inventory, w *api.Window, all map[string]unseen, absent []string) (_ bool, err error) {
+	count := func(vp, through string) uint32 {
+		res, failure := d.host.CountPaths(ctx, unseen{vp: vp, through: through, since: wire.Time(w.GetStart())}.request())
+		err = cmp.Or(err, failure)
+		return res.GetPaths()
+	}
+	places := []string{all[absent[0]].through}
+	for _, hop := range w.GetHops() {
+		if through, concerned := inv.hopsOfWindow(&api.Window{Hops: []string{hop}}, false); concerned && !slices.Contains(places, through) {
+			places = append(places, through)
+		}
+	}
+	for _, through := range places {
+		doubted, crossed := uint32(0), false
+		for vp, u := range all {
+			if u.paths > 0 {
+				n := count(vp, through)
+				doubted, crossed = doubted+n, crossed || n > 0 && slices.Contains(absent, vp)
+			}
+		}
+		if crossed && count("", through) <= doubted || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // hopsOfWindow returns the hops by which a vantage point's paths cross a window's work, and whether any can.

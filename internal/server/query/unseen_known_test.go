@@ -3,6 +3,7 @@
 package query_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -29,4 +30,10 @@ func TestAReportDoesNotCountAPathWhileItIsExcluded(t *testing.T) {
 	w.watchWithout(5 * time.Minute)
 	all := must(w.desk(query.New(w.still())).GetSummary(t.Context(), &api.GetSummaryRequest{})).GetAll()
 	want(t, "unknown path-minutes", all.GetUnknownPathMinutes(), 5*vps)
+}
+
+func TestNobodyVouchesForAPrefixThatOnlyAnAbsentSiteCrosses(t *testing.T) {
+	if absentAtWork(t, netip.PrefixFrom(byway.IP(), 28).Masked().String()) == 0 {
+		t.Error("every path is said to be back")
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -85,6 +86,38 @@ func TestWhichAbsentProbersLeaveAWindowInDoubt(t *testing.T) {
 		w.watchWithout(40 * time.Second)
 		want(t, name+", once all have watched again", notBack(), 0)
 	}
+}
+
+var byway = addr("198.51.100.201")
+
+// absentAtWork returns how many paths are in doubt after some work, if only a prober that is long dead crosses the byway.
+func absentAtWork(t *testing.T, hops ...string) int {
+	w := newWorld(t)
+	w.watchWithout(time.Minute)
+	w.do(1, shard.Entry{Records: []route.Record{{VP: vpName(1), Dest: dest(1), Trace: route.Trace{Route: via(byway, 1), At: w.now}, OwnFlow: true}}})
+	w.watchWithout(time.Minute, 1)
+	notBack := w.planWork(t, query.New(w.still()), &api.Window{Hops: hops})
+	w.watchWithout(80*time.Second, 1)
+	return notBack()
+}
+
+func TestOthersVouchOnlyForTheHopsThatTheyCross(t *testing.T) {
+	want(t, "paths in doubt", absentAtWork(t, west.String(), byway.String()), dests/2+1)
+}
+
+func TestASiteThatIsCutOffLeavesAWindowInDoubtUntilItIsRemoved(t *testing.T) {
+	w := newWorld(t)
+	w.watchWithout(time.Minute)
+	notBack := w.planWork(t, query.New(w.still()), &api.Window{Hops: []string{west.String()}})
+	w.watchWithout(10 * time.Second)
+	for range 70 {
+		w.watchWithout(time.Second, 1)
+		w.do(1, shard.Entry{Heard: []shard.Heard{{VP: vpName(1), At: w.now, Doing: watched.CutOff}}})
+	}
+	want(t, "while it is cut off", notBack(), dests/2)
+	w.do(1, shard.Entry{RemoveVPs: []route.VP{vpName(1)}})
+	w.watchWithout(time.Minute, 1)
+	want(t, "once it is removed", notBack(), 0)
 }
 
 func TestAReportDoesNotCountWhatAPathsOwnProberDidNotWatch(t *testing.T) {

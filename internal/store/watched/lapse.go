@@ -3,17 +3,21 @@ package watched
 import "changewatch.dev/changewatch/internal/route"
 
 // Lapse is an unbroken time in which a vantage point measured nothing, for whatever reasons.
-type Lapse struct{ From, To route.Time }
+type Lapse struct {
+	From, To route.Time
+	// CutOff says that it did see its paths dark, and only nothing beyond.
+	CutOff bool
+}
 
-// Lapses returns those among a vantage point's losses, in order. One that is cut off does measure: it sees its paths dark.
+// Lapses returns those among a vantage point's losses, in order.
 func Lapses(losses []Loss) (lapses []Lapse) {
 	for _, l := range losses {
 		switch last := len(lapses) - 1; {
-		case !l.Stop || l.InPart || l.Reason == CutOff || l.Reason == Unrecorded:
-		case last >= 0 && l.From <= lapses[last].To:
+		case !l.Stop || l.InPart || l.Reason == Unrecorded:
+		case last >= 0 && l.From <= lapses[last].To && lapses[last].CutOff == (l.Reason == CutOff):
 			lapses[last].To = l.To
 		default:
-			lapses = append(lapses, Lapse{l.From, l.To})
+			lapses = append(lapses, Lapse{l.From, l.To, l.Reason == CutOff})
 		}
 	}
 	return lapses
