@@ -25,7 +25,7 @@ var issues = map[string]show{
 	"two-causes-one-event":      goTest("internal/plan", "TestTheSmallerOfTwoLinksThatFailTogetherIsSeenMended"),
 	"undone-by-another":         goTest("internal/plan", "TestAThirdWayThroughASiteIsNoRepairAfterAnElection"),
 	"seen-repair-called-unseen": score(hole, "false_unseen", 0, 200000, 200002, 200006, 200008, 200011, 200018, 200021, 200023, 200026, 200028, 200032, 200036),
-	"relapse-lacks-paths":       goTest("internal/plan", "TestALinkThatFailsAgainAsItsDetoursEventEndsIsReportedWhole"),
+	"relapse-lacks-paths":       goTest("internal/plan", "TestALinkThatFailsAgainJustBeforeAnElectionIsReportedWhole"),
 	"events-found-late":         score(flap, "reached_share", 1, 686),
 	"false-verified":            score("knownissues/drawn-5063.yaml", "false_verified", 0, 5063),
 	"false-events":              score("knownissues/stale.yaml", "false_events", 0, 205, 234, 238, 247, 248, 250, 255, 33, 41, 43, 54, 3, 14, 213, 204, 218, 220, 226),

@@ -99,8 +99,7 @@ func (a *account) backOffSite(now route.Time, d routeset.Dest, r route.Route) bo
 		return false
 	}
 	before := e.p.state.Before(l, a.v.VantagePoint, d)
-	atSite := slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Cell.Holds(before) })
-	return len(before.Hops) > 0 && !atSite && !e.onDetour(r) && len(e.p.zones(now, a.v, before, r)) == 0
+	return len(before.Hops) > 0 && !e.atSite(before) && !e.onDetour(r) && len(e.p.zones(now, a.v, before, r)) == 0
 }
 
 // lookInDrought has a path traced, if no look has given a vote for long. Events that share their paths may each be waiting
@@ -137,8 +136,8 @@ func (v *vantage) dropReturned(d routeset.Dest, r route.Route) {
 	for i, was := range slices.Backward(stack) {
 		if was.by.over && len(route.Diff(was.from, r)) == 0 {
 			stack = slices.Delete(stack, i, i+1)
-		} else if !was.by.over && i > 0 && was.by.Began > stack[i-1].by.Began {
-			r = was.from // where a later event found it
+		} else if !was.by.over && i > 0 && was.by.Began > stack[i-1].by.Began && was.by.atSite(was.from) {
+			r = was.from // where a later event found it, unless it was never traced in between
 		}
 	}
 	if v.detours[d] = stack; len(stack) == 0 {
@@ -163,6 +162,10 @@ func (c *change) owedBefore(later *dossier) bool {
 				return q.Empty() && q.Cell.FailsAgain(c.old, c.new, later.Event, later.hasJoined)
 			})
 	})
+}
+
+func (e *dossier) atSite(r route.Route) bool {
+	return slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Cell.Holds(r) })
 }
 
 func (e *dossier) hasJoined(hop route.Addr) bool { return e.joined[hop] > 0 }

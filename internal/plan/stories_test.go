@@ -35,6 +35,19 @@ func TestALinkAndItsDetourKeepTheirEventsHoweverTheyFailAndAreMended(t *testing.
 	}
 }
 
+// A path that is stored on the second detour takes the first again while the second event is still open.
+func TestALinkThatFailsAgainAsItsDetoursEventEndsIsReportedWhole(t *testing.T) {
+	t.Parallel()
+	actOnSeeds(t, 8, "0 link 39 both 33 elect 25 none 4 link 31")
+	actOnSeeds(t, *seeds, "0 link 39 both 33 elect 25 none 13 link 31")
+}
+
+func actOnSeeds(t *testing.T, n uint64, story string) {
+	for s := (setup{dests: 600, budget: 60, shards: 2}); s.plan.Seed < n; s.plan.Seed++ {
+		newWorld(t, s).act(story)
+	}
+}
+
 func (w *world) act(story string) {
 	w.run(warmUp)
 	down := "none"
