@@ -64,6 +64,26 @@ All of the fall in recall is in the first 64 runs, where thirteen occurrences we
 
 A wrong guess: one starved panel was first put down to the pacer, and letting looks pass it changed nothing. A younger event had the whole share.
 
+## A third pass
+
+The ghosts of fresh seeds were mostly slow repairs, and [further rounds on another change's sign](bugs/round-reopened-by-another.md). Reading them also turned up [a missed event](bugs/reroute-through-mended-hole.md).
+Again there were too few cores to measure each change alone. Every "after" row includes [the doubt of unprobed paths](bugs/unprobed-taken-for-back.md), and those named All also a change to how rationed refusals are read.
+
+| Runs, and then cases | Ghosts | False undos | Wrongly `repair_unseen` | Open 40 s on | Detected | Reached | Undo in 20 s | True, not current |
+|---|---|---|---|---|---|---|---|---|
+| 67 drawn, from 200003: before | 10, 13 | 2, 2 | not scored | 25, 38 | 0.971 | 0.569 | 0.582 | 20.7% |
+| Third ways, further rounds, waits | 7, 9 | 1, 1 | 15, 18 | 30, 40 | 0.964 | 0.586 | 0.596 | 26.4% |
+| The first 25 of those: before | 3, 3 | 1, 1 | not scored | 9, 15 | 0.977 | 0.528 | 0.534 | 21.5% |
+| All | 2, 4 | 1, 1 | 4, 4 | 8, 12 | 0.972 | 0.534 | 0.511 | 26.1% |
+| 80 of `n-healed-black-hole.yaml`: before | 3, 3 | 1, 1 | not scored | 5, 5 | 0.975 | 0.569 | 0.541 | 23.4% |
+| All | 1, 1 | 1, 1 | 23, 24 | 3, 4 | 0.969 | 0.566 | 0.547 | 23.3% |
+
+The causes were found on these same seeds, and differences so small may be chance. Each fix is shown by its story, and not by this table. In 38 runs of `flap.yaml`, ghosts went from 2 to 3.
+
+**One slow link as two events.** In five of nine such runs, the routers at the failure went round it, and 4 to 8 s later those further back left that detour.
+[A patch](own-detour.patch) gives an event the sites on its own detour in its first 10 s. It took runs with a duplicate from 10 to 6 of 40, and the share placed from 0.30 to 0.25.
+It is not merged: a true failure of the detour would join too, and it has not been put to the stories or to real routers.
+
 ## What is left
 
 - The repair of a failure that was never shown, if it comes minutes after any undo. A stale import that later comes true looks the same.
@@ -72,5 +92,6 @@ A wrong guess: one starved panel was first put down to the pacer, and letting lo
 - False undos, where another change takes paths past a site that was not the fault.
 - Paths that are first discovered on a part of a detour that no trace of the event has shown stay current after the undo. Only doubting all that was discovered meanwhile would mend that.
 - The stories were never all played on 20 seeds, which takes some 150 minutes of a core. Of those that were, six still fail on a seed or two: two on stale imports, and one each on a balancer, a ration's hops, a proof beside a failed detour, and a doubt after a hole.
+- Two of the rationed cuts fail on one seed of 20. In `TestACutBehindRationedRefusalsIsOneEventThatEnds`, a gateway that is out of refusals makes a second event. In `TestAWithdrawalHasAllItsPrefixes`, a true route is not current a minute after the undo.
 - A route that loops or is refused is never current while its event is open. That errs on the safe side, and no change was tried.
 - A path that goes home just after a failure of its detour can be shown as `changed` in that failure, by a probe from after its return. It showed in 8 of 24 plays of a story that was not kept.

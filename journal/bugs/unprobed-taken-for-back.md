@@ -7,12 +7,13 @@
 **Cause.** An event is undone on a sample, and the undo lifted the suspicion of every unprobed path.
 
 **Fix.** Each stays `suspected` until the hops of the round's sites have answered on that very path. A path that differs is traced, and is then left over like any other.
-The checks get a tenth of the budget, after all other chores, or there would be no turn for the few routes that are plainly wrong.
+The checks get at most a tenth of the budget, after all other chores, or there would be no turn for the few routes that are plainly wrong.
 
 **Tests.** `TestAfterADetourAnUnprobedPathIsCurrentOnlyOnceItsSiteAnswers` and `TestAFewUnprobedPathsThatARepairLeavesOnTheDetourAreNeverCurrentOnTheirOldRoutes`.
 
 **Cost.** All those checks ask one router, and chores may use under 200 a second of the default `hop_cap`. By that arithmetic, the 3 million paths of `core-link.yaml` take over four hours to be current again.
-In 80 paired runs of `n-healed-black-hole.yaml`, where most paths are traced anyway, true routes that were not current went from 23.4% to 23.5%. [Drawn runs](../undo-and-repair.md) pay more.
+Each shard gets an even part of that, so a cluster with fewer vantage points than shards is slower still. On real servers, an independent model saw 6,800 of 16,000 routes not current after three minutes.
+In 80 paired runs of `n-healed-black-hole.yaml`, where most paths are traced anyway, true routes that were not current went from 23.4% to 23.5%. In [67 drawn runs](../undo-and-repair.md#a-third-pass), with other fixes, they went from 20.7% to 26.4%.
 It begins at cluster version 2, whose checkpoints hold the sites with each such batch.
 
 **Not chosen.** Lifting a vantage point's suspicions after some hundred checks in a row agree would end the wait in a minute. But it would miss just the case that was reported, of ten paths in 40,000.
