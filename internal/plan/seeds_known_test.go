@@ -8,6 +8,8 @@ func TestStoriesHoldOnTwentySeeds(t *testing.T) {
 	usual := *seeds
 	*seeds = 20
 	t.Cleanup(func() { *seeds = usual })
+	t.Run("cut", TestACutBehindRationedRefusalsIsOneEventThatEnds)
+	t.Run("withdrawal", TestAWithdrawalHasAllItsPrefixes)
 	t.Run("imports", TestStaleImportsThatShareADetourAreNoEvent)
 	t.Run("ration", TestHopsThatARationHidFromADiscoveryAreAskedAgain)
 	t.Run("balancer", TestRoutersThatDisagreeForAMomentAreNoBalancer)
