@@ -27,5 +27,18 @@ Each entry now carries the cluster version, at two bytes, and a shard follows th
 ## Optional fields between shards and the pool
 
 Shards tell the pool more than 0.3.0 did. That release ignores fields that it does not know, and none of them is logged.
-`Roll.Silent`, `Hosting`, `CutOff` and a site's `Away` begin at cluster version 2. `Resting`, `Removed` and `Regained` are sent at once.
+`Roll.Silent`, `Hosting`, `CutOff` and a site's `Away` begin at cluster version 2. So do `Resting`, `Removed` and `Regained`, which were at first sent at once.
 Their absence means what it did in 0.3.0, except that a pool which lacks `Regained` closes an outage of several sites some seconds later.
+
+## What servers tell each other before version 2
+
+A server's report has `Hears`, the servers that it has lately heard from. That [keeps a shard from being called lost](bugs/called-lost-too-early.md) while a removed voter still runs.
+
+We gated it, and took that back. `TestALeaverThatOneServerCannotHearIsNotGone` runs at version 1, and then broke the first promise: `status` advised `accept-loss` while all data was there.
+Nor need that state be brief. The version rises only once the catalog's leader hears every server, even one that is leaving, on the new release.
+
+Sending it early asks nothing of a peer. It is neither logged nor stored, and can only withhold the verdict that a shard is lost. A report without it withholds nothing, as in 0.3.0.
+In `TestAnUpgradeFromTheLastReleaseRollsDuringAnEvent`, the release's own servers get such reports from one and then two new ones. They catch up, give the same answers and apply the log alike.
+That test removes no server. One of 0.3.0 can still give the early advice, as it always could.
+
+`Torn` and `EarlierRuns` are also sent at any version, and so reach the release's servers. Gating those was not tried.

@@ -36,6 +36,11 @@ Faults that independent models saw while testing format 3, and that have neither
 - Under the race detector, at a load of over 100 on 32 cores, three tests failed once each. `TestEveryServerAnswersWithTheLatestWrite` had a read refused, and `TestAReadThatIsPassedOnIsRefusedForWantOfAQuorum` had no answer in 10 s.
   `TestAFloodIsRefusedAndSparesTheRest` counted over 128 open streams. None was traced.
 
+**From the eleventh independent check**
+- While one server was stopped in bursts, writes to the others failed or took over 1 s in 3 of 9 runs, against none before elections were made to wait under load.
+  It has been [traced](independent-check.md), but has no fix or test. Two short stalls earn a server the longer patience, so it keeps its groups until it finds itself slow.
+  With stalls of 0.35 s first, writes took up to 1.2 s in 5 runs of 6, all within the first 5 s. Without them, none did in 9 runs. One write failed, at the first stop, as one that may or may not be stored.
+
 **Outages and their reports**
 - An outage can page twice within seconds, under its own event and under an earlier one that has some of its paths: once on a detour (FRR), and when what a repair left dark grows with the relapse.
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.

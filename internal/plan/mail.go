@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 )
@@ -83,6 +84,9 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 		if e.untold || !m.tallied[e.ID] {
 			r.Tallies, m.tallied[e.ID] = append(r.Tallies, e.tally()), true
 		}
+	}
+	if !p.state.Follows(roster.SecondVersion) {
+		r.KeepToFirstVersion()
 	}
 	return &r
 }

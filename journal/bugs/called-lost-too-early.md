@@ -18,4 +18,4 @@ With no excuse at all, 9 of 800 seeds had given the advice.
 **Tests.** `TestAReportFromBeforeADiskWasReplacedProvesNoLoss`, `TestALeaverThatOneServerCannotHearIsNotGone`.
 
 **Cost.** After any restart, a lost shard reads as merely leaderless for up to half a second. A removed server that still runs must be stopped before a loss that waits for it can be accepted.
-Reports have one more optional field. 0.3.0 ignores it, and nothing is logged or stored, so it does not wait for cluster version 2.
+Reports have one more optional field. It [cannot wait for cluster version 2](../guarding-upgrades.md#what-servers-tell-each-other-before-version-2).
