@@ -82,6 +82,32 @@ They were written from seeds from 100003, and measured together on fresh ones fr
 
 Two things changed after that. The false stays that were left were all behind a silent hop, and such paths are now `no_answer`. And two of the three rules on sure causes were taken out.
 
+## The fourth batch
+
+These are seeds from 200003. The middle column has [proofs](bugs/trace-without-the-move-as-proof.md), [old routes](bugs/old-route-not-in-force.md#one-rule) and the first three rules on [sure causes](bugs/sure-though-a-rival-fits.md#a-second-pass).
+Those hardly change which probes are sent, so each shows in its own rows. The last adds [waiting for samples](bugs/early-samples-reported-a-site.md), and a sweep of every hop that was taken out afterwards.
+All were written from cases on these very seeds, so fresh ones will do worse.
+
+| 100 runs | Before | Proofs, old routes, causes | And waiting |
+|---|---|---|---|
+| false_events | 5 (5) | 5 (5) | 2 (2) |
+| false_unseen | not scored | 20 (27) | 24 (31) |
+| wrong_places | 11 (14) | 7 (8) | 7 (7) |
+| false_verified | 1 (36) | 1 (36) | 1 (36) |
+| false_changed | 11 (380) | 11 (366) | 9 (360) |
+| false_stays | 2 (26) | 2 (26) | 2 (2) |
+| wrong_current | 3 (3) | 3 (3) | 0 (0) |
+| wrong_old_routes | 30 (287) | 7 (41) | 6 (39) |
+| detected | 0.972 | 0.973 | 0.976 |
+| reached | 0.585 | 0.586 | 0.601 |
+| verified_120 | 0.488 | 0.487 | 0.494 |
+| undo in 20 s | 0.594 | 0.594 | 0.613 |
+| placed | 0.438 | 0.424 | 0.442 |
+| true, not current | 0.209 | 0.209 | 0.209 |
+
+Three changes came after that. Replaying the middle column's evidence under all six rules on causes gave 5 wrong places, and 0.41 placed, which is under the guard of 0.45.
+A route that was first traced after its round began is now always in doubt, which was the case shown in three of those seven runs. `askRecanted` is not in these figures.
+
 ## What failed
 
 - **No sure link while a router that nothing has passed fits too, and no sure border unless every move crosses it.** With the rule on new links, wrong places fell from 6 to 3 on the 62 seeds that suggested them. On fresh ones they hardly fell, and the share placed did.
@@ -95,7 +121,7 @@ Two things changed after that. The false stays that were left were all behind a 
 
 | Wrong answer | Cause, in the cases that were traced | What it would take |
 |---|---|---|
-| `wrong_old_routes` | An earlier fault had moved the path, and no event listed it | Calling every old route predicted, or finding every event whole |
+| `wrong_old_routes` | An earlier fault had moved the path, and no incident's traces had come near it | Calling every old route predicted, or finding every event whole |
 | `false_stays` | None is known. A path that moved only at a place which is no site would be one | A trace of every path |
 | `false_changed` | One trace, or one reply at an emptied site, from a per-packet balancer's other way | Several probes for each proof |
 | `false_verified` | Two causes share an event | Splitting it |

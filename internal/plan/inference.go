@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -48,4 +49,15 @@ func (e *dossier) withheld() (n int) {
 		n += int(a.withheld.GetCardinality() - a.withheld.AndCardinality(&a.shown))
 	}
 	return n
+}
+
+// tooSoon reports whether the samples of a large site that is still in use cannot yet speak for its other paths.
+// A run of moves among the first is common: a moved path answers at once, and one that stayed may first wait out a ration.
+func (q *inquiry) tooSoon(now route.Time) bool {
+	const inFlight, enough, longest = 2 * time.Second, 32, 10 * time.Second
+	fresh, waited := q.model.Fresh(), now.Sub(q.firstAssessed)
+	if q.paths <= manyPaths/30 || q.Dark || q.e.cuts() || q.failed() && fresh.Stayed == 0 {
+		return false
+	}
+	return waited < longest && fresh.Total() < enough || waited < inFlight && q.First.Total() == 0
 }
