@@ -66,6 +66,8 @@ type Alert struct {
 	Remnant map[string]uint32 `cbor:"26,keyasint,omitempty"`
 	// Reopened says that it is only the record of an alert that closed to open again.
 	Reopened bool `cbor:"25,keyasint,omitempty"`
+	// PagedElsewhere is as in the latest Sight of an open round.
+	PagedElsewhere []string `cbor:"27,keyasint,omitempty"`
 	// Summed are the rules that its event has matched only together with others.
 	Summed []string `cbor:"23,keyasint,omitempty"`
 	// Unheard are the vantage points that it is about, if it follows no event.
@@ -119,6 +121,8 @@ type Sight struct {
 	CutOff uint32
 	// Holding has that count for each such rule.
 	Holding map[string]uint32
+	// PagedElsewhere are the rules that it would match, had another event's alert not told of its paths.
+	PagedElsewhere []string
 	// Relapsed are the rules that it matches without the paths that an earlier round left behind.
 	Relapsed []string
 	// Steps has, for the rules that it matches only together with other events, all of those.
@@ -245,7 +249,10 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	}
 	parts := s.firingParts(a)
 	if !look.Upgrading {
-		if a.keepWitnesses(sight); len(a.Breaks) == 0 && len(a.Witnesses) > 0 {
+		if e.GetClosedAt() == nil {
+			a.PagedElsewhere = sight.PagedElsewhere
+		}
+		if a.keepWitnesses(sight); len(a.Breaks) == 0 && len(a.Witnesses)+len(a.PagedElsewhere) > 0 {
 			a.Breaks = sight.Breaks.hops()
 		}
 		for rule := range sight.Steps {

@@ -28,7 +28,8 @@ func (s *State) PagesBeside(e *api.Event, rule string) (pages []Page) {
 		its, posted := a.Description.Is.GetEvent(), a.Postings[rule]
 		overlaps := its.GetClosedAt() == nil || wire.Time(its.GetClosedAt()) > wire.Time(e.GetOpenedAt())
 		p := Page{a.Event, a.Round, overlaps, wire.Time(its.GetBeganAt()), posted.From, cmp.Or(posted.Ended, a.Closed)}
-		if a.HasEvent() && !a.Reopened && a.Event != e.GetId() && slices.Contains(a.Rules, rule) && (p.To == 0 || p.To > wire.Time(e.GetBeganAt())) {
+		paged := slices.Contains(a.Rules, rule) || slices.Contains(a.PagedElsewhere, rule)
+		if a.HasEvent() && !a.Reopened && a.Event != e.GetId() && paged && (p.To == 0 || p.To > wire.Time(e.GetBeganAt())) {
 			pages = append(pages, p)
 		}
 	}

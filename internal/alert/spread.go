@@ -166,7 +166,9 @@ func (s *State) detach(look *Look, a *Alert, sight *Sight, rules []string) {
 		return
 	}
 	whole := s.whole(a)
-	untold := func(rule string) bool { return !fireUnder([]*Alert{whole}, rule) }
+	untold := func(rule string) bool {
+		return !fireUnder([]*Alert{whole}, rule) && !slices.Contains(whole.PagedElsewhere, rule)
+	}
 	// Paths that come to the router by another port still lose the same hop.
 	asBefore := func(at Break) bool {
 		return slices.Contains(a.Spread.Hops, at.After) || slices.Contains(a.Spread.Hops, at.Lost)

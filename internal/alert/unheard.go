@@ -40,7 +40,7 @@ type Caller struct {
 // RollCall lacks the vantage points of silent shards, and those that are paused or have no paths.
 type RollCall []Caller
 
-// judgeUnheard has one alert fire for the vantage points that fell silent together, and count for the same rules. Those that have one already count too.
+// judgeUnheard has one alert fire for the vantage points that fell silent together, and that a rule counts. Those that have one already count too.
 func (s *State) judgeUnheard(cfg Config, look *Look) {
 	silent := look.RollCall.those(func(c Caller) bool {
 		return !c.GetOnline() && !c.Excused && look.At.Sub(c.Since) >= UnheardFor-unheardTogether
@@ -48,25 +48,33 @@ func (s *State) judgeUnheard(cfg Config, look *Look) {
 	untold := silent
 	for _, a := range s.Alerts {
 		if !a.HasEvent() && a.Closed == 0 {
-			own := silent.those(func(c Caller) bool { return slices.Contains(a.Unheard, c.GetName()) })
+			own := silent.those(a.isAbout)
 			s.widen(cfg, look.At, a, own.rules(cfg, look, own), a.Description.Is)
 			s.followUnheard(cfg, look, a)
 			untold = untold.those(func(c Caller) bool { return !slices.Contains(own, c) })
 		}
 	}
-	for _, first := range untold {
-		rules := RollCall{first}.rules(cfg, look, silent)
-		if look.At.Sub(first.Since) < UnheardFor || len(rules) == 0 {
-			continue
-		}
-		group := untold.those(func(c Caller) bool { return slices.Equal(RollCall{c}.rules(cfg, look, silent), rules) })
+	untold = untold.those(func(c Caller) bool { return len(RollCall{c}.rules(cfg, look, silent)) > 0 })
+	if len(untold) == 0 {
+		s.sumUnheard(cfg, look, silent)
+	} else if slices.ContainsFunc(untold, func(c Caller) bool { return look.At.Sub(c.Since) >= UnheardFor }) {
 		a := &Alert{ID: uint64(look.At), Opened: look.At} // events' ids stay under a tenth of that
-		a.describeUnheard(look.At, group)
+		a.describeUnheard(look.At, untold)
 		s.Alerts = append(s.Alerts, a)
-		s.widen(cfg, look.At, a, rules, a.Description.Is)
-		return // the next group takes the next look's time for its id
+		s.widen(cfg, look.At, a, untold.rules(cfg, look, silent), a.Description.Is)
 	}
 }
+
+// sumUnheard gives a rule that only the vantage points of several alerts match together to the first of those.
+func (s *State) sumUnheard(cfg Config, look *Look, silent RollCall) {
+	firing := slices.DeleteFunc(slices.Clone(s.Alerts), func(a *Alert) bool { return a.HasEvent() || a.Closed != 0 })
+	for _, a := range firing {
+		rules := slices.DeleteFunc(silent.those(a.isAbout).rules(cfg, look, silent), func(rule string) bool { return fireUnder(firing, rule) })
+		s.widen(cfg, look.At, a, rules, a.Description.Is)
+	}
+}
+
+func (a *Alert) isAbout(c Caller) bool { return slices.Contains(a.Unheard, c.GetName()) }
 
 func (cs RollCall) those(keep func(Caller) bool) RollCall {
 	return slices.DeleteFunc(slices.Clone(cs), func(c Caller) bool { return !keep(c) })

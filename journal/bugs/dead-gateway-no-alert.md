@@ -19,6 +19,8 @@
 
 **Cost.** A prober that is down for over a minute pages too, since nothing tells the two apart. A receiver that fetches the event of each alert's id finds none for these. Someone who has only rules on customers is not paged.
 
-**What the first fix got wrong.** An independent model found five faults in it, each of which now has a test. Sites that fell silent 25 s apart were never summed. A dead site that no rule counted held another's alert. A rule added later was not told. Every `min_weight` matched, and the old PagerDuty guess made it a warning. And planned work on the gateway paged: a window now excuses a site if nearly all its routes cross the window's place.
+**What the first fix got wrong.** An independent model found five faults in it, each of which now has a test. Sites that fell silent 25 s apart were never summed. A dead site that no rule counted held another's alert. A rule added later was not told. Every `min_weight` matched, and the old PagerDuty guess made it a warning. And planned work on the gateway paged: a window now excuses a site if it names the first hop of nearly all its routes.
+
+**And the second.** Any hop that the routes shared excused the site, which hid a dead gateway during distant work. Sites were grouped by their rules, so a shared rule paged for each. And sites that each had an alert were not summed.
 
 A prober that is restarted behind a dead gateway seems well for 11 s. That closed an alert with a short hold, and started the minute again. Under 25 s now does neither: `TestAProberThatIsRestartedBehindADeadGatewayPagesOnce`.

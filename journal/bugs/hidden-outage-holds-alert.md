@@ -17,3 +17,5 @@ The same goes for a rule that had ended while another held the alert. On FRR, a 
 **Cost.** A webhook gets a `closed` notice while paths are dark. It says why, and the `opened` follows at once.
 
 **Afterwards.** An independent model showed that one customer's new page used up another's, and that paths inferred from a customer's few dark ones paged that customer again. What holds an alert is now counted for each rule, and a guess is not enough. If the guess is a new event's, it still pages: `paged-on-inference`.
+
+Once the reopening counted as the page, the outage's own event no longer fired under that rule, and a third event of the same paths paged: 4 runs of 5 on FRR. The second event now speaks for its paths all the same: `TestAnEventWhoseOutagePagedUnderAnEarlierOneSpeaksForItsPathsToALater`. With that third event present, 2 runs of 5 still page for it, which is `one-cause-two-events`. The reopening was kept, since the page that it adds was missed before.

@@ -20,6 +20,8 @@ type harm struct {
 	untold alert.Extent
 	// calm says that too few of its paths can still be cut off, and onDetour that a break of their detour matches by itself during a window.
 	calm, onDetour bool
+	// pagedElsewhere says that it would match but for other events' pages.
+	pagedElsewhere bool
 	witnesses      alert.Witnesses
 	breaks         alert.Breaks
 }
@@ -53,8 +55,10 @@ func (l *looking) harm(rule alert.Rule, e *api.Event, x alert.Extent) (harm, err
 		if err != nil {
 			return h, err
 		}
+		due := len(pages) > 0 && rule.Matches(measure(sample.Counting(func(_ int, o digest.Outage) bool { return o.Outlasts(settled) })))
 		sample = sample.Counting(func(i int, o digest.Outage) bool { return o.Outlasts(settled) && !paged(paths[i], o) })
 		h.untold = measure(sample)
+		h.pagedElsewhere = due && !rule.Matches(h.untold)
 		h.onDetour = l.state.MayCover(e, l.now) && sample.DetourBroke() &&
 			rule.Pierces(measure(sample.Counting(func(_ int, o digest.Outage) bool { return o.OnDetour && o.Outlasts(o.From) })))
 		return h, nil
@@ -124,7 +128,9 @@ func (l *looking) noteOutage(rule alert.Rule, e *api.Event, h harm) (err error) 
 	if s.Witnesses == nil {
 		s.Witnesses, s.Breaks, s.Crossing = map[string]alert.Witnesses{}, alert.Breaks{}, map[string]uint32{}
 	}
-	s.Witnesses[rule.Name] = h.witnesses
+	if s.Witnesses[rule.Name] = h.witnesses; h.pagedElsewhere {
+		s.PagedElsewhere = append(s.PagedElsewhere, rule.Name)
+	}
 	beside := l.state.BreaksBeside(e.GetId())
 	for at, n := range h.breaks {
 		s.Breaks[at] = max(s.Breaks[at], n)

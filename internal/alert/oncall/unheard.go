@@ -40,7 +40,7 @@ func (w *watcher) callRoll(l *looking) (alert.RollCall, error) {
 	return roll, nil
 }
 
-// mayBeCutOff reports whether a window allows that. It may name the vantage point, or a place that nearly all its routes cross.
+// mayBeCutOff reports whether a window allows that. It may name the vantage point, or the first hop of nearly all its routes.
 func (l *looking) mayBeCutOff(vp *api.VantagePoint) bool {
 	if !slices.ContainsFunc(l.state.Windows, func(w *alert.Window) bool { return w.AllowsOutages(l.now) }) {
 		return false
@@ -52,10 +52,8 @@ func (l *looking) mayBeCutOff(vp *api.VantagePoint) bool {
 		req := &api.ListPathsRequest{Filter: &api.PathFilter{VantagePoint: vp.GetName()}, Routes: true, OneIn: vp.GetPaths() / shiftsRead}
 		err := l.eachPath(l.ctx, req, func(p *api.Path) {
 			var places []alert.Place
-			for _, hop := range hopsOf(p.GetRoute()).Hops {
-				if hop.Answers() {
-					places = append(places, t.linkInto(route.Silent, hop)...)
-				}
+			if hops := hopsOf(p.GetRoute()).Hops; len(hops) > 0 && hops[0].Answers() {
+				places = t.linkInto(route.Silent, hops[0])
 			}
 			site.Shifts = append(site.Shifts, places)
 		})

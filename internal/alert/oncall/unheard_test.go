@@ -129,7 +129,7 @@ func TestANewRuleIsToldOfASilentSite(t *testing.T) {
 }
 
 func TestWorkOnASitesGatewayExcusesItsSilence(t *testing.T) {
-	for hop, want := range map[string]string{"192.0.2.1": "", "192.0.2.2": "opened"} {
+	for hop, want := range map[string]string{"192.0.2.1": "", "192.0.2.2": "opened", "192.0.2.99": "opened"} {
 		s := newSites(t)
 		for _, way := range []*api.Route{s.way(1, 2, 99), s.way(1, 3, 99)} {
 			s.move("ams", 10, way, way)
@@ -152,5 +152,26 @@ func TestAProberThatIsRestartedBehindADeadGatewayPagesOnce(t *testing.T) {
 		s.probing[0].Online = true
 		s.run(12 * time.Second)
 	}
+	s.expect("opened")
+}
+
+func TestSitesWithRulesOfTheirOwnPageOnceForTheirSum(t *testing.T) {
+	own := func(vp string) alert.Rule {
+		return alert.Rule{Name: vp, VantagePoint: vp, MinUnreachable: 1, Receivers: []string{"team"}}
+	}
+	major := alert.Rule{Name: "major", MinUnreachable: 300}
+	s := newSites(t, own("ams"), own("fra"), major)
+	s.probing[0].Online, s.probing[1].Online = false, false
+	s.run(pastUnheard)
+	s.expect("opened")
+
+	s = newSites(t, own("ams"), own("fra"))
+	for _, vp := range s.probing {
+		vp.Online = false
+		s.run(pastUnheard)
+	}
+	cfg := s.watcher.setup.Load()
+	cfg.Rules = append(cfg.Rules, major)
+	s.run(rollCallEvery)
 	s.expect("opened")
 }
