@@ -75,3 +75,70 @@ func TestTheRepairOfASettledFailureSettlesSoTheNextIsAnEvent(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryPartOfTheRepairOfAFailureWithSeveralDetoursSettles(t *testing.T) {
+	play(t, setup{dests: 200, budget: 30}, func(w *world) {
+		const detours = 5
+		spread := func(p path) string {
+			return strings.Replace(fork(p), "w2", fmt.Sprintf("d%d f%[1]d", p.dest%detours), 1)
+		}
+		// move has each detour's paths take it or leave it, some time apart.
+		move := func(home bool, apart time.Duration) (undos []func()) {
+			for i := range detours {
+				from, to := "w2", fmt.Sprintf("d%d f%[1]d", i)
+				if home {
+					from, to = to, from
+				}
+				undos = append(undos, w.reroute(func(p path) bool { return p.dest%detours == i }, from, to))
+				w.run(apart)
+			}
+			return undos
+		}
+		// The world judges proofs against its layout.
+		adopt := func(layout func(path) string, undos []func()) {
+			for _, undo := range undos {
+				undo()
+			}
+			w.layout = layout
+		}
+		w.run(warmUp)
+		undos := move(false, 0)
+		id := w.awaitEvent(10*second, 1)
+		w.awaitTrueRoutes(5 * time.Minute)
+		w.now += event.HomeKeptFor
+		w.awaitStatus(4*time.Minute, id, event.Settled)
+		w.run(30 * second)
+		w.outage(3 * time.Hour)
+		w.run(30 * second)
+
+		adopt(spread, undos)
+		undos = move(true, 10*second)
+		w.awaitEvent(time.Minute, 3)
+		w.awaitTrueRoutes(5 * time.Minute)
+		w.now += event.SettleAfter
+		earlier := w.events()
+		for _, e := range earlier {
+			w.awaitStatus(4*time.Minute, e.ID, event.Settled)
+		}
+		w.run(30 * second)
+
+		adopt(fork, undos)
+		move(false, 0)
+		w.awaitReach(30*second, w.awaitEvent(30*second, len(earlier)+1), west)
+	})
+}
+
+func TestAnotherLinksFailureOntoAMendedOneStaysOpen(t *testing.T) {
+	play(t, setup{dests: 200, budget: 30}, func(w *world) {
+		repair, _ := w.mendSettledFailure(event.HomeKeptFor)
+		w.now += event.SettleAfter
+		w.awaitStatus(4*time.Minute, repair, event.Settled)
+		w.run(30 * second)
+		w.reroute(everywhere, "e1 e2", "w1 w2")
+		id := w.awaitEvent(30*second, 3)
+		w.awaitTrueRoutes(5 * time.Minute)
+		w.now += event.SettleAfter
+		w.run(4 * time.Minute)
+		w.awaitStatus(second, id, event.Open)
+	})
+}

@@ -56,20 +56,37 @@ func (p *Pool) findWaysBack(now route.Time) {
 	p.lasted = slices.DeleteFunc(p.lasted, func(e *event.Event) bool { return now.Sub(e.Closed) > SettledKept })
 	for _, f := range p.files {
 		f.wayBack = f.Status == event.Open && f.failure && slices.ContainsFunc(p.lasted, func(o *event.Event) bool {
-			return o.Began < f.Began && retraces(f.Example, o.Example) && (o.Closed.Sub(o.Began) >= event.HomeKeptFor || !mayBeDrawn(o))
+			return o.Began < f.Began && p.leadsBack(f, o) && (o.Closed.Sub(o.Began) >= event.HomeKeptFor || !mayBeDrawn(o))
 		})
 	}
 }
 
+// leadsBack reports whether an event undoes some of a settled one. That one's example shows only one of its detours,
+// so any way onto the hops that it left counts, until one of those has settled.
+func (p *Pool) leadsBack(f *file, out *event.Event) bool {
+	mended := func(e *event.Event) bool { return out.Began < e.Began && e.Closed < f.Began && rejoins(e.Example, out) }
+	return retraces(f.Example, out.Example) || rejoins(f.Example, out) && !slices.ContainsFunc(p.lasted, mended)
+}
+
+// rejoins reports whether a change got through by a hop that an event had left.
+func rejoins(back event.Sighting, out *event.Event) bool {
+	joined := func(l event.Lead) bool { return !l.Hole && joins(back, l.Hop, l.Only) }
+	return !back.New.Stop.Broken() && (swapped(out.Example, back) || slices.ContainsFunc(out.Leads, joined))
+}
+
 // retraces reports whether one change got through by a hop that another had left, and from where that had gone or broken off.
 func retraces(back, out event.Sighting) bool {
-	swapped := func(left, joined event.Sighting) bool {
-		return slices.ContainsFunc(left.Old.Hops, func(hop route.Addr) bool {
-			same := hop.Answers() && (!hop.Local() || left.VP == joined.VP)
-			return same && !left.New.Crosses(hop) && joined.New.Crosses(hop) && !joined.Old.Crosses(hop)
-		})
-	}
 	return !back.New.Stop.Broken() && swapped(out, back) && (swapped(back, out) || out.New.Stop.Broken() && back.Old.Stop != route.Reached)
+}
+
+// swapped reports whether one change left a hop that another joined.
+func swapped(left, joined event.Sighting) bool {
+	return slices.ContainsFunc(left.Old.Hops, func(hop route.Addr) bool { return !left.New.Crosses(hop) && joins(joined, hop, left.VP) })
+}
+
+// joins reports whether a change took its path onto a hop that some vantage point had seen.
+func joins(s event.Sighting, hop route.Addr, seenBy route.VP) bool {
+	return hop.Answers() && (!hop.Local() || seenBy == s.VP) && s.New.Crosses(hop) && !s.Old.Crosses(hop)
 }
 
 // mayBeDrawn reports whether an event took paths off several links, as a new link does. Release 0.3.0 settled failures as soon as those.
