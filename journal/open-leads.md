@@ -59,3 +59,4 @@ Faults that independent models saw while testing format 3, and that have neither
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
 - `events` and `report` choose the target that stands in for an address by what is tracked now.
 - After a restore or an outage of over 30 minutes, a failure that was open closes its alert as "has lasted 30 minutes, and goes on" before any probe, though it may be long mended. The event itself is then undone.
+- A failure that one prober alone sees [settles unseen](bugs/unwatched-day-settles-failure.md) if that prober is away for over two days while others probe. If it was mended meanwhile, the healthy route then pages as an event.

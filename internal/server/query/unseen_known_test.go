@@ -37,3 +37,29 @@ func TestNobodyVouchesForAPrefixThatOnlyAnAbsentSiteCrosses(t *testing.T) {
 		t.Error("every path is said to be back")
 	}
 }
+
+func TestExcludedPathsAreNotSaidToBeBackFromWork(t *testing.T) {
+	w := newWorld(t)
+	w.watchWithout(time.Minute)
+	all := make([]uint32, dests)
+	for i := range all {
+		all[i] = uint32(i)
+	}
+	w.exclude(all...)
+	notBack := w.planWork(t, query.New(w.still()), &api.Window{Hops: []string{west.String()}})
+	w.watchWithout(90 * time.Second)
+	want(t, "paths not back", notBack(), vps*dests/2)
+}
+
+func TestNoRouteIsCurrentAfterAStandstillOfEightSeconds(t *testing.T) {
+	w := newWorld(t)
+	w.watchWithout(time.Minute)
+	w.advance(8500 * time.Millisecond)
+	current := 0
+	for _, p := range must(query.New(w.still()).ListPaths(t.Context(), &api.ListPathsRequest{Routes: true})).GetPaths() {
+		if p.GetCurrent() {
+			current++
+		}
+	}
+	want(t, "current routes", current, 0)
+}
