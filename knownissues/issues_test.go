@@ -31,7 +31,6 @@ var issues = map[string]show{
 	"false-verified":            score("knownissues/drawn-5063.yaml", "false_verified", 0, 5063),
 	"false-events":              score("knownissues/stale.yaml", "false_events", 0, 205, 234, 238, 247, 248, 250, 255, 33, 41, 43, 54, 3, 14, 213, 204, 218, 220, 226),
 	"doubts-linger":             score(flap, "not_current_but_true", 0, 686),
-	"breaks-current-late":       goTest("internal/plan", "TestRefusedRoutesAreCurrentWithinAMinuteAndStaySo"),
 	"multipath-starves":         goTest("internal/prober", "TestADeadGatewayOfSeveralWithManyDestinationsLeavesOtherPathsTheirShare"),
 	"imported-on-detour":        goTest("internal/plan", "TestImportsOfADetourJustBeforeTheFailureMakeNoEventOfTheRepair"),
 	"false-stays":               goTest("internal/plan", "TestAPathThatANewLinkDrawsFromAnotherHopIsNotCalledUnchanged"),

@@ -158,7 +158,7 @@ func (p *Planner) silentAgain(now route.Time, v *vantage, d routeset.Dest, r rou
 	return ok && r.Stop == route.Dark && r.Last() == gap.Last() && p.silenceCounts(now, v, d, by)
 }
 
-// wasCutOff reports whether the event is an outage, and a trace has shown the path in it. Its stored route may be the usual one again.
+// wasCutOff reports whether the event is an outage, and a trace has shown the path in it, which is now stored with its usual gap again.
 func (a *account) wasCutOff(d routeset.Dest) bool {
-	return a.e.cuts() && a.shown.Contains(uint32(d)) && a.v.EverCut().Contains(uint32(d))
+	return a.e.cuts() && a.shown.Contains(uint32(d)) && a.v.EverCut().Contains(uint32(d)) && a.v.stored(d).Stop == route.Gap
 }

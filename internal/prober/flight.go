@@ -107,6 +107,9 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 		c.doorstep.saw(at, int(f.slot), r.From)
 		c.refusals.heard(f, r)
 	}
+	if r.Kind == packet.Arrived && f.tracked {
+		c.arrivals.add(f.dest, f.sent)
+	}
 	if !f.live() {
 		c.passOn(at, f, r)
 		return true

@@ -15,7 +15,7 @@ func TestTheFirstSilenceOfARationingHostIsNoBlackHole(t *testing.T) {
 	w.core.cfg.Source = packet.Source{V4: addr("vp"), Flow: packet.DefaultFlow(packet.UDP)}
 	w.answer, w.busy = rationedEnd(w, truth, 0), true
 	found := w.measure(probe.Order{Kind: probe.Trace, Purpose: probe.Discover}).Route
-	rationed := rationedEnd(w, truth, 20) // its other addresses take the replies
+	rationed := rationedEnd(w, truth, 20) // other sources take the replies
 	w.answer = func(p packet.Probe) packet.Reply {
 		if p.Ping {
 			return packet.Reply{}

@@ -21,6 +21,11 @@ type job struct {
 	tracer *tracer
 	// reflow takes over from the tracer if its trace needs the evidence of other flows.
 	reflow *reflow
+	// sibling is set once its trace has waited for that test.
+	sibling *siblingTest
+	// then, if set, is told who answered a Check when that ends.
+	then func(route.Addr)
+	hop  route.Addr
 	// serial changes when the job ends, which disowns its packets.
 	serial uint64
 	// found outlasts the job in its flights.
@@ -162,7 +167,8 @@ func (c *Core) review(now lease.Mono) {
 	c.reviewed = now
 	c.atlas.tidy(now)
 	c.expire(now)
-	for _, j := range c.stirred {
+	for i := 0; i < len(c.stirred); i++ { // one job's end may stir another
+		j := c.stirred[i]
 		if !j.over {
 			c.advance(now, j)
 		}
@@ -184,6 +190,9 @@ func (c *Core) advance(now lease.Mono, j *job) {
 		}
 		if !t.asKnown() && c.sight.side(t.dest).passage.mayBeRationed(j) {
 			c.giveUp(j)
+			return
+		}
+		if c.awaitsSibling(now, j) {
 			return
 		}
 		c.refusals.lend(t, now)
@@ -219,7 +228,7 @@ func (c *Core) finish(j *job, r probe.Result) {
 	cut := side.cutOff(c.reviewed) || side.cutAt > j.began
 	// A reply speaks for itself, whatever became of a Check's other packets.
 	unsent := j.unsent > 0 && !r.Hop.Answers()
-	if j.order.ID == selfTest || cut && j.replies < j.sent && !r.Hop.Answers() {
+	if j.hop = r.Hop; j.order.ID == selfTest || cut && j.replies < j.sent && !r.Hop.Answers() {
 		c.giveUp(j)
 		return
 	}
@@ -259,7 +268,9 @@ func (c *Core) end(j *job) {
 		c.spareTracers = append(c.spareTracers, j.tracer)
 		c.release(j.order.Dest)
 	}
-	j.serial++
+	if j.serial++; j.then != nil {
+		j.then(j.hop)
+	}
 	j.over, j.tracer, j.reflow, j.order.Known = true, nil, nil, nil
 	c.recycle(j)
 }

@@ -14,5 +14,8 @@
 
 **Attempts that failed.** The first went by the time of the route's leg, which every trace renews, so no route ever became old enough. The second wanted 40 s between each path's own traces. With 16 shards the hop cap allows so few that 84 of 180 routes were not current after 90 s.
 
-**What remains.** The two cases want all 180 routes current at once within 90 s, and still fail: 174 are for the loop, and 118 for the refusal. That is the known issue `breaks-current-late`.
-Ceasing to trace a route once it is current would free the cap. It was not chosen, since a route that healed alone would then stay current until the watch came to it.
+**The second fix.** The two cases want all 180 routes current at once within 90 s, and still failed: 174 were for the loop, and 118 for the refusal. We had blamed the hop cap.
+But a vantage point made two such traces a second where the cap allowed eleven. They were chores, and a chore that finds its router booked is dropped until the next list. They now wait in a line of their own, from 40 s into the event.
+Routes also lapsed at each further trace, which carried the first hops over. A trace of a current route now asks those too, as checks would have done just afterwards.
+
+`TestLoopsAndRefusalsAreCurrentWithinAMinuteAndStaySo` shows it, and both cases pass. The line is for vantage points with up to twice their budget in broken routes. Beyond that the budget is the limit, and the chores go on as before.

@@ -129,3 +129,10 @@ func (p *Pacer) Silent(now route.Time, id routeset.HopID) {
 		r.ration, r.silence = max(0.9*max(r.replies, r.earlier)/window, 0.6*r.ration, slowest), 0
 	}
 }
+
+// Excuse forgets a router's silence, which has turned out to have had another cause.
+func (p *Pacer) Excuse(id routeset.HopID) {
+	if r := p.routers[id]; r != nil {
+		r.ration, r.silence = 0, 0
+	}
+}

@@ -101,7 +101,7 @@ func (v *VantagePoint) precarious(d routeset.Dest, measured, now route.Time) boo
 // avoidedBy reports whether a route keeps off a site that an earlier one of its course had. Detours pass a hole's hop too,
 // so the way back from one looks like leaving there.
 func (s sites) avoidedBy(c course, earlier, r route.Route) bool {
-	if !s.leftBy(earlier, r) || c.undoneDetour(earlier) && !c.undoneDetour(r) {
+	if !s.leftBy(earlier, r) || c.undoneDetour(earlier) && (!c.undoneDetour(r) || alike(c[0].route, r)) {
 		return false
 	}
 	// A hop that has only ceased to answer has not been left.
