@@ -25,6 +25,14 @@ With 54 of 60 paths mended and 100 probes a second, all were stored as mended in
   Of 300 stories with rationed refusals 10 failed, against 4 before, and 6 with what we kept. Three of the 10 lacked paths or showed two events where some prefixes were withdrawn.
 - **Carrying a refusal that only a check had drawn.** The shard sets aside a change that rests on a carried hop, so half the stories of withdrawals lacked paths.
 
+## What an independent model then found
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A harmless reroute before a firewall that had always refused read 14 to 40 of 300 paths unreachable, and paged. It had been 1 to 7 | More traces now get the refusal, and a refusal after a gap counted as a cut | During a change or an event the shard keeps such a path's gap, and sets the whole trace aside. A refusal that was stored as no change becomes the usual end | `TestARerouteBeforeAFirewallThatHasAlwaysRationedItsRefusalsCutsNothingOff` |
+| After a pause and a restart, 66 of 100 refused paths "got through again" | The 5 s without a refusal had passed with no probes | The wait begins with the first silent trace. A repair now shows up to 5 s later | `TestAStandstillIsNoRepairOfRationedRefusals` |
+| With three vantage points on one ration, 145 of 244 did | A silent trace of a path that was only inferred counted as its return | It counts only once the path has been traced as refused | `TestSilenceIsARepairOnlyOfAPathThatHasBeenTracedAsRefused` |
+
 ## What is left
 
 A route that was traced once, and ends in a gap, may have been refused unheard. The shard guesses from the vantage point's other routes: if some have always ended at that router, a new refusal is no change.
@@ -32,3 +40,5 @@ That misses an outage at a router which also has an old filter. It makes a false
 Telling them apart needs the test above for each such path beforehand, and a stored record of it. We did not build that.
 
 A check is one chance in many at the second's refusal, so some paths of a rationed outage stay `no_answer`. After 90 s that was over a third of 60 paths in 1 story of 36.
+
+A path whose old refusal is first heard just as a reroute begins still counts as cut off by it.

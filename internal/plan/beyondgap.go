@@ -29,8 +29,8 @@ type refuser struct {
 type refusal struct {
 	path
 	at route.Time
-	// silence says that some path has been silent since, and quiet is for how long all must be.
-	silence bool
+	// silence is when some path was first found silent since, and quiet is for how long all must be.
+	silence route.Time
 	quiet   time.Duration
 }
 
@@ -38,17 +38,25 @@ func (r refusal) over(now route.Time) bool { return now.Sub(r.at) > max(r.quiet,
 
 func (rs refusers) note(now route.Time, by refuser, o path) {
 	last := rs[by]
-	if last.over(now) {
+	if now.Sub(last.at) > 2*max(last.quiet, leastQuiet) {
 		last.quiet = 0
-	} else if last.silence {
+	} else if last.silence != 0 {
 		last.quiet = min(max(last.quiet, 4*now.Sub(last.at)), mostQuiet)
 	}
 	rs[by] = refusal{path: o, at: now, quiet: last.quiet}
 }
 
+// noteSilence starts the wait for a hop's next refusal. Time in which the vantage point sent nothing does not count.
+func (rs refusers) noteSilence(now route.Time, v *vantage, by route.Addr) {
+	if last := rs[refuser{by, nil}]; last.silence == 0 || last.silence < v.returned {
+		last.silence = now
+		rs[refuser{by, nil}] = last
+	}
+}
+
 func (p *Planner) forgetRefusals(now route.Time) {
 	maps.DeleteFunc(p.rationedAfter, func(_ route.Addr, at route.Time) bool { return now.Sub(at) > leastQuiet })
-	maps.DeleteFunc(p.refusers, func(_ refuser, r refusal) bool { return r.over(now) })
+	maps.DeleteFunc(p.refusers, func(_ refuser, r refusal) bool { return now.Sub(max(r.at, r.silence)) > remembered })
 }
 
 // noteRefusal takes in a result that may show a path to be refused beyond a gap, or silent there.
@@ -61,7 +69,10 @@ func (p *Planner) noteRefusal(now route.Time, v *vantage, f *shard.Finding) {
 	gap, by, ok := v.GapBefore(d)
 	if !ok {
 		if t == nil && v.stored(d).Stop == route.Gap {
-			s.broken.Add(uint32(d))
+			if s.broken.Add(uint32(d)); v.claimed(d) > 0 {
+				p.refusers.note(now, refuser{f.Result.Hop, nil}, path{v, d})
+				p.refusers.note(now, refuser{f.Result.Hop, v}, path{v, d})
+			}
 		}
 		return
 	}
@@ -81,9 +92,7 @@ func (p *Planner) noteRefusal(now route.Time, v *vantage, f *shard.Finding) {
 			v.chores.add(suspect{dest: d})
 		}
 	default:
-		last := p.refusers[refuser{by, nil}]
-		last.silence = true
-		p.refusers[refuser{by, nil}] = last
+		p.refusers.noteSilence(now, v, by)
 		s.add(d, by)
 	}
 }
@@ -92,8 +101,16 @@ func (p *Planner) noteRefusal(now route.Time, v *vantage, f *shard.Finding) {
 // That would pass for its having stayed, or come back.
 func (p *Planner) futile(now route.Time, v *vantage, t task) bool {
 	d := t.dest
-	if t.kind == probe.Check || v.silences.broken.CheckedRemove(uint32(d)) || len(p.rationedAfter) == 0 || t.purpose == probe.Request {
+	if t.kind == probe.Check || v.silences.broken.CheckedRemove(uint32(d)) || len(p.rationedAfter) == 0 && v.claimed(d) == 0 || t.purpose == probe.Request {
 		return false
+	}
+	for _, a := range v.accounts {
+		// The ration may not be known, as to a new leader.
+		if x := &a.e.Example; x.Old.Stop == route.Gap && x.New.Stop == route.Unreachable && now.Sub(a.e.Began) > 2*leastQuiet &&
+			a.reported.Contains(uint32(d)) && len(v.detours[d]) == 0 && v.stored(d).Stop == route.Gap && v.stored(d).Last() == x.Old.Last() && x.New.Crosses(x.Old.Last()) {
+			p.refusers.noteSilence(now, v, x.New.Last())
+			return !p.ceased(now, v, x.New.Last())
+		}
 	}
 	return p.mayBeRefused(now, v, d) && slices.ContainsFunc(v.accounts, func(a *account) bool { return a.e.cuts() && a.covered.Contains(uint32(d)) })
 }
@@ -144,12 +161,13 @@ func (p *Planner) usualEnd(now route.Time, v *vantage, t task) (route.Route, boo
 	return v.uncut(d)
 }
 
-func (p *Planner) ceased(now route.Time, by route.Addr) bool {
-	return p.refusers[refuser{by, nil}].over(now) && now.Sub(p.start) > leastQuiet
+func (p *Planner) ceased(now route.Time, v *vantage, by route.Addr) bool {
+	last := p.refusers[refuser{by, nil}]
+	return last.over(now) && last.silence != 0 && now.Sub(max(last.silence, v.returned)) > leastQuiet && now.Sub(v.LastResult) <= absentAfter
 }
 
 func (p *Planner) silenceCounts(now route.Time, v *vantage, d routeset.Dest, by route.Addr) bool {
-	return p.ceased(now, by) || v.silences.spared.Contains(uint32(d))
+	return p.ceased(now, v, by) || v.silences.spared.Contains(uint32(d))
 }
 
 // silentAgain reports whether a trace has only missed a refusal that has ceased.

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -151,4 +153,55 @@ func TestSilentDestinationsAreBackThoughOthersAreStillRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARerouteBeforeAFirewallThatHasAlwaysRationedItsRefusalsCutsNothingOff(t *testing.T) {
+	s := provider
+	s.layout = func(p path) string { return provider.layout(p) + map[bool]string{true: " f1 deny1"}[p.dest < 150] }
+	play(t, s, func(w *world) {
+		w.nameOrigins().run(time.Minute)
+		w.reroute(everywhere, "w1", "d1")
+		id := w.awaitEvent(30*second, 1)
+		w.run(time.Minute)
+		var cut []path
+		for p := range w.paths(everywhere) {
+			state, vp, d := w.locate(p)
+			err := state.Trails(vp, []routeset.Dest{d}, w.event(id).Began, 0, func(t route.Trail) {
+				if len(t.Usual.Hops) > 0 && t.Usual.Stop == route.Gap && w.stored(p).Stop == route.Unreachable {
+					cut = append(cut, p)
+				}
+			})
+			if err != nil {
+				w.Fatal(err)
+			}
+		}
+		if len(cut) > len(w.vps) { // each may draw one refusal as the event begins
+			w.Errorf("these seem to have been cut off: %v", cut)
+		}
+	})
+}
+
+func TestAStandstillIsNoRepairOfRationedRefusals(t *testing.T) {
+	play(t, provider, func(w *world) {
+		w.refuseSilent()
+		w.run(30 * second)
+		w.reroute(customer, "deny", "deny1")
+		for range 4 {
+			w.run(20 * second)
+			for _, a := range w.agents {
+				a.away = true
+			}
+			w.outage(second)
+			w.run(12 * second)
+			for _, a := range w.agents {
+				a.away = false
+			}
+			for range 20 {
+				w.run(second / 2)
+				if p, back := w.first(func(p path) bool { return customer(p) && !w.stored(p).Stop.Broken() }); back {
+					w.Fatalf("%v is still refused\n%s", p, w.story(p))
+				}
+			}
+		}
+	})
 }

@@ -59,7 +59,7 @@ func (p *Planner) testSilences(now route.Time, v *vantage) {
 	if p.seekRefusal(now, v) {
 		return
 	}
-	if s.tested = slices.DeleteFunc(s.tested, func(o *silence) bool { return p.ceased(now, o.by) || !p.wanted(v, o.dest) }); len(s.tested) == 0 {
+	if s.tested = slices.DeleteFunc(s.tested, func(o *silence) bool { return p.ceased(now, v, o.by) || !p.wanted(v, o.dest) }); len(s.tested) == 0 {
 		return
 	}
 	by := s.tested[p.rng.IntN(len(s.tested))].by

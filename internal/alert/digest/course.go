@@ -139,6 +139,8 @@ func (m *move) witness(t route.Trail) {
 			now, m.lostHop = dark, cmp.Or(m.lostHop, firstLost(m.usual, stay.Route))
 			m.cut = &stay.Route
 			m.astray = stay.Route.Last().Answers() && !m.usual.Crosses(stay.Route.Last())
+		case m.cut == nil && m.mayMissRefusal(stay.Route):
+			continue
 		case len(route.Diff(m.usual, stay.Route)) == 0, m.leftBothDetours(t, stay.Route):
 			now = home
 		}
@@ -151,6 +153,12 @@ func (m *move) witness(t route.Trail) {
 // leftBothDetours reports whether the round found a path on an earlier detour, and a route is the one from before that.
 func (m *move) leftBothDetours(t route.Trail, r route.Route) bool {
 	return len(t.Settled.Hops) > 0 && !t.Settled.Stop.Broken() && len(route.Diff(t.Settled, r)) == 0 && m.known && len(route.Diff(m.new.Route, r)) > 0
+}
+
+// mayMissRefusal reports whether a route is the usual one, and lacks only the refusal that the round has put beyond its gap.
+// Routers ration those, so it does not show that the path gets through.
+func (m *move) mayMissRefusal(r route.Route) bool {
+	return m.new.Route.Stop == route.Unreachable && route.BreaksBeyondGap(m.usual, m.new.Route) && route.BreaksBeyondGap(r, m.new.Route)
 }
 
 // witnessRound adds the evidence that the round itself holds.

@@ -44,6 +44,19 @@ func (v *VantagePoint) usuallyEnds(r route.Route) bool {
 	return slices.ContainsFunc(left[:min(len(left), 64)], onlyMissed)
 }
 
+// keepGap returns a trace without its refusal, if that has probably been beyond the path's gap all along, and would pass for an event's doing.
+func (s *State) keepGap(vp *VantagePoint, d routeset.Dest, held *sample, t route.Trace) (route.Trace, bool) {
+	if held.Route.Stop != route.Gap || t.Route.Stop != route.Unreachable || t.Mixed || t.At <= held.At || !s.Follows(roster.SecondVersion) {
+		return t, false
+	}
+	n := slices.Index(t.Route.Hops, held.Route.Last()) + 1
+	if n == 0 || n == len(t.Route.Hops) || len(held.Route.Hops) == 0 || alike(held.Route, t.Route) && !vp.inOpenEvent(d) || !vp.usuallyEnds(t.Route) {
+		return t, false
+	}
+	t.Route, t.Details = route.Route{Hops: t.Route.Hops[:n], Stop: route.Gap}, t.Details[:min(n, len(t.Details))]
+	return t, true
+}
+
 // GapBefore returns the route that a path had, and the hop that has refused or returned its packets since, if it is stored as broken beyond a gap.
 func (v *VantagePoint) GapBefore(d routeset.Dest) (gap route.Route, by route.Addr, ok bool) {
 	if !v.everCut.has(d) {

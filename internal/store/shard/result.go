@@ -226,6 +226,11 @@ func (a *applier) storeTrace(vp *VantagePoint, d routeset.Dest, t *storedTrace) 
 	if t.stale = !a.format1 && vp.carriesStaleHops(d, *t); t.stale {
 		trace = measuredPart(trace)
 	}
+	if short, ok := a.keepGap(vp, d, held, trace); ok {
+		trace.Mixed = true
+		a.writeRow(vp, d, row{kind: asideRow, sample: sample{Trace: trace}, beside: held})
+		trace = short
+	}
 	if t.zones = route.Diff(held.Route, trace.Route); a.format1 {
 		t.zones = diff1(held.Route, trace.Route)
 	} else if len(t.zones) == 0 {

@@ -21,16 +21,20 @@ func (s *State) Trails(vp *VantagePoint, dests []routeset.Dest, since, until rou
 	lasted := since.Add(-event.SettleAfter)
 	return s.timelines(vp, dests, reading{since: max(lasted, 0), onlyTraced: true}, func(d routeset.Dest, line timeline) {
 		t := route.Trail{VP: vp.Name, Dest: s.Table().Addr(d)}
+		changed := false // since the usual route
 		for i, p := range line {
+			changed = changed || p.fate != NoFate
+			// A refusal that was stored as no change had been beyond the gap all along.
+			filledIn := !changed && p.kind == adoptedRow && p.source == routeset.Probed && route.BreaksBeyondGap(t.Usual, p.Route)
 			switch {
 			case p.kind == asideRow || p.Mixed || until != 0 && p.At > until:
 			case p.At >= since:
 				t.Stays = staying(t.Stays, p.Trace)
 			case i == 0 || p.At <= lasted:
 				t.Usual = p.Route.Clone()
-				t.Settled = t.Usual
-			case route.ReachOf(t.Usual, p.Route) == route.AsFar:
-				t.Usual = p.Route.Clone()
+				t.Settled, changed = t.Usual, false
+			case route.ReachOf(t.Usual, p.Route) == route.AsFar, filledIn:
+				t.Usual, changed = p.Route.Clone(), false
 			}
 		}
 		t.Removals = vp.past.removalsOf(d, since, until)
