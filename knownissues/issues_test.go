@@ -45,6 +45,8 @@ var issues = map[string]show{
 	"rationed-outage-pages-twice": goTest("internal/plan", "TestRationedRefusalsThatAreHalfMendedAreOneOutage"),
 	"faint-signs-found-in-part":   goTest("internal/plan", "TestFaintSignsAreFoundWholeOnSixtySeeds"),
 	"silent-customer-refused":     goTest("internal/plan", "TestARouterThatHasAlwaysRefusedOthersBeginsToRefuseSilentDestinations"),
+	"silent-customer-dropped":     goTest("internal/plan", "TestABlackHoleOfSilentDestinationsWhoseRoutersAnswerOthersIsAnEvent"),
+	"last-router-rations":         goTest("internal/plan", "TestALastRouterWhoseRationOneShardUsesUpIsNoEvent"),
 	"refused-steps-never-page":    goTest("internal/alert/oncall", "TestAnOutageThatIsRefusedInStepsTooSmallForARulePages"),
 	"paged-on-inference":          goTest("internal/alert/oncall", "TestPathsThatAreOnlyInferredFromAFewDarkOnesDoNotPage"),
 	"faster-called-slower":        goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),

@@ -6,6 +6,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -31,6 +32,18 @@ func (p *Planner) confirm(now route.Time, c *change, sight func()) {
 	default:
 		p.confirmSteady(now, c, ttl, sight)
 	}
+}
+
+// silenceTells reports whether a path that is silent from a TTL on, at a time, can be taken to be cut off.
+// A destination does not run out of replies. Routers do, and our own probes can see to that, but they go on answering some.
+// One may also cease to answer at all. So it takes two, of which the last has answered nobody lately.
+func (p *Planner) silenceTells(r route.Route, ttl int, at route.Time) bool {
+	const refill = 2 * time.Second
+	if r.Stop != route.Gap || !p.state.Follows(roster.SecondVersion) { // an older pool does not rule out rations
+		return r.Stop == route.Reached
+	}
+	first := answering(r, ttl)
+	return first > 0 && r.At(first) != r.Last() && at.Sub(max(p.heard(r.Last()), p.start)) > refill
 }
 
 func (p *Planner) confirmSilence(c *change, ttl int, sight func()) {

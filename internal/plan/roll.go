@@ -149,7 +149,7 @@ func (p *Planner) drawCell(cell cause.Cell, c *cause.Change, own routeset.Dest) 
 		if ttl := telling(cell, r); ttl > 0 && p.expected(o.v, o.dest) {
 			doubted++
 		} else if ttl > 0 {
-			if found++; (r.Stop == route.Reached || !c.Dark()) && !p.barred().Contains(uint32(o.dest)) && !slices.Contains(drawn, o) {
+			if found++; (!c.Dark() || p.silenceTells(r, ttl, c.At)) && !p.barred().Contains(uint32(o.dest)) && !slices.Contains(drawn, o) {
 				drawn = append(drawn, o)
 			}
 		}
@@ -238,7 +238,7 @@ func (p *Planner) askRoll(now route.Time, r *roll, i, n int) {
 			case f.Result.Hop != was.Expect(int(f.Result.TTL)) && (p.excused(o, was, was.At(ttl), f.Result.Hop) || cell.Past && p.excused(o, was, cell.Hop, f.Result.Hop)):
 				r.answer.Rolls[i].Excused++
 			case f.Result.Hop.Answers() && f.Result.Hop != was.Expect(int(f.Result.TTL)) && (!was.Crosses(f.Result.Hop) || !p.forks.At(o.v.Name).Explain(was, ttl, f.Result.Hop)),
-				c.New.Stop.Broken() && p.differs(was, f) && (f.Result.Hop.Answers() || was.Stop == route.Reached):
+				c.New.Stop.Broken() && p.differs(was, f) && (f.Result.Hop.Answers() || was.Stop == route.Reached || c.Dark() && p.silenceTells(was, ttl, c.At)):
 				if p.lone(o, was.At(ttl)) {
 					r.answer.Rolls[i].Lone++
 				}
