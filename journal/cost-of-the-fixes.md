@@ -40,3 +40,22 @@ The fixes did nothing for false events at this size. Whether 0.3.0 had as many `
 
 No run broke one of the five promises or repeated a probe, and none had a false stay or a wrong old route.
 The cost in cores is 12%, as it was after the first batch, and it is still not profiled.
+
+## Failovers, after the third batch
+
+`changewatch bench scenarios/failover.yaml` ran in the same way, at `acafab4` and at `b626ec7b`. The first pair shared its host, and 0.3.0's simulator fell behind in it.
+
+| | 0.3.0 | With the fixes |
+|---|---|---|
+| `reach_s` | 4.8, 4.2, 4.2 | 4.7, 4.2, 4.7 |
+| `undo_s` | 13.4, 12.2, 4.7 | 10.2, 3.7, 7.2 |
+| Cores of the busiest server | 3.9, 3.8, 4.0 | 4.4, 4.4, 4.5 |
+| Its peak memory, GiB | 8.6, 8.5, 8.6 | 8.4, 8.5, 9.4 |
+| p99 of reads, ms | 660, 66, 65 | 267, 140, 173 |
+| p99 of acknowledgements, ms | 185, 79, 79 | 158, 109, 121 |
+| `not_current_but_true` | 4,814, 4,148, 3,669 | 14,085, 14,761, 14,340 |
+| `false_events` | 7, 2, 2 | 4, 2, 8 |
+| `false_changed` | not scored | 15, 96, 80 |
+| `reissued_probes` | 0, by order ids alone | 13, 2, 2 |
+
+`false_changed` is a hundredth of what it was after the first batch. But true routes are not current over three times as often as in 0.3.0, and every run still fails on repeated probes and false events.

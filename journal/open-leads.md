@@ -2,6 +2,13 @@
 
 Faults that independent models saw while testing format 3, and that have neither a fix nor a test in `knownissues`. Delete a line when it gets either.
 
+**Promises**, at commit b626ec7b. None has been traced.
+- `bench scenarios/failover.yaml` fails in 3 runs of 3, with [2 to 13 `reissued_probes`](cost-of-the-fixes.md).
+- On seed 5630 of the simulation's `members`, a server that is being removed calls a shard lost too early, just after two others crash. Seeds 8270 and 9790 of `newcomers` fail too. Seeds move with the code.
+
+**Delay**
+- In four recorded runs, a slow link was guessed two links from the true one, which is more than "on or near".
+
 **Events, on FRR routers** ([incidents](../incidents/README.md) plays the abrupt failures, but CI does not)
 - About one abrupt reroute in twenty keeps "1 of 659 paths unreachable", probably from a trace made during convergence. It did not show in 68 stories of a drop, refusal or loop of up to 3 s before a detour.
 - Seen once, and not tried again: a spurious "cut off" gap of 8 s, and an estimate of discovery's time that ignores rations.
@@ -27,6 +34,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
 
 **Tests**
+- Simulated servers share the cluster's clock at cluster version 1 too, unlike real ones. No test fails without `ledElsewhere`.
 - `TestReadsAboutPathsFindTheServersThatHoldThem` failed once under the race detector at a load of 146, and not in 80 more runs. By reading, its client shunned a server until three checks in a row were quick. Each try now has a new client.
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
@@ -42,6 +50,7 @@ Faults that independent models saw while testing format 3, and that have neither
   With stalls of 0.35 s first, writes took up to 1.2 s in 5 runs of 6, all within the first 5 s. Without them, none did in 9 runs. One write failed, at the first stop, as one that may or may not be stored.
 
 **Outages and their reports**
+- With a `hold` of 10 s, a summed alert closes early when one step is undone but leaves paths dark.
 - When the step whose alert carries a sum is mended, and the other steps still match, their rule pages again under another step's alert.
 - An outage can page twice within seconds, under its own event and under an earlier one that has some of its paths: once on a detour (FRR), and when what a repair left dark grows with the relapse.
 - On FRR, a hole on the detour of an earlier hole often gets a third event, of about 100 of its 240 paths, which begins 35 s into it and can page. It did in 6 runs of 8, on four builds. We could not repeat it in virtual time.
