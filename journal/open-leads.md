@@ -22,11 +22,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - With rationing routers, 2.6% of discovered routes were wrong even with their choices, and UDP gave [one false reroute of 10 paths](rationed-silence.md).
 - On a busy host, an alert called 10 paths slower (11 ms, up from 1) on a detour that adds no delay.
 
-**The scorer**
-
-**Lists**
-- An inventory's `unit` column is passed over, so sub-interfaces go by their port's name.
-
 **Recovery**
 - A prober that is started with a join token of another key forgets its good certificate before it has a new one, and then needs a new token. This is from reading the code.
 - A prober that had been frozen was once found dead, with no line in its log. Its exit status was not kept, and 24 more freezes did not repeat it. By reading, only a signal ends a prober without a word.

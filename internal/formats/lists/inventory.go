@@ -58,6 +58,9 @@ func parseInventory(data []byte) (interfaces []Interface, err error) {
 
 var routerNames = []string{"router", "router_name", "device", "device_name", "hostname", "host", "node"}
 
+// unitNames head the number of a sub-interface.
+var unitNames = []string{"unit", "logical_unit", "subinterface", "sub_interface"}
+
 func (r row) port() (Interface, error) {
 	prefix, err := parsePrefix(r.cell(r.key))
 	if err != nil {
@@ -79,6 +82,9 @@ func (r row) port() (Interface, error) {
 		return Interface{}, errors.New("cannot tell which column names the router: use the header address,router,interface,site")
 	}
 	port := Interface{route.AddrOf(prefix.Addr()), r.cell(router), r.cell(name), r.cell(site), asn.Canonical(prefix).Bits()}
+	if unit, err := parseWhole(r.cell(r.column(unitNames...))); err == nil && port.Name != "" && !strings.Contains(port.Name, ".") {
+		port.Name = fmt.Sprintf("%s.%d", port.Name, unit)
+	}
 	if !strings.Contains(r.cell(r.key), "/") {
 		port.PrefixLength, err = parseMask(r.cell(mask), prefix.Addr())
 	}

@@ -13,3 +13,11 @@ func TestAnInterfaceIsNamedAsSNMPExportsHaveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAUnitColumnNamesTheSubInterface(t *testing.T) {
+	for row, want := range map[string]string{"et1,100": "et1.100", "et1,0": "et1.0", "et1.100,100": "et1.100", "et1,": "et1", "et1,Sales": "et1", ",100": ""} {
+		if got, err := parseInventory([]byte("address,router,interface,Unit\n192.0.2.1,br1," + row)); err != nil || got[0].Name != want {
+			t.Errorf("%q gave %v, %v", row, got, err)
+		}
+	}
+}

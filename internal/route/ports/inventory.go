@@ -37,11 +37,16 @@ func (p Port) String() string {
 func (p Port) RouterOnly() Port { return Port{Router: p.Router, Site: p.Site} }
 
 // Names returns all that the port may be called by: "core1", "core1 et-0/0/1", "core1:et-0/0/1", or as answers show it.
+// A sub-interface, such as "et-0/0/1.100", also goes by "core1:et-0/0/1".
 func (p Port) Names() []string {
 	if p.Router == "" {
 		return nil
 	}
-	return []string{p.Router, p.RouterOnly().String(), p.Router + " " + p.Name, p.Router + ":" + p.Name, p.String()}
+	names := []string{p.Router, p.RouterOnly().String(), p.Router + " " + p.Name, p.Router + ":" + p.Name, p.String()}
+	if parent, isUnit := strings.CutSuffix(strings.TrimRight(p.Name, "0123456789"), "."); isUnit {
+		names = append(names, p.Router+":"+parent)
+	}
+	return names
 }
 
 // Called reports whether a name is one of Names, in any case.
