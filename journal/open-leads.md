@@ -61,7 +61,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - A removed destination leaves about 380 bytes.
 - While a server of 0.3.0 remains, a count can still be torn by an edit.
 - A row that went from an address to its prefix under 0.3.0 stays tracked when it leaves the list after the upgrade. It looks like one that was also added by hand.
-- `pagerduty.tmpl` takes its severity from whether paths are cut off, since a notice does not carry a rule's `severity`.
 - A sync takes a route with no AS path for the operator's own. `fe80::1` on two routers costs a whole inventory, with a clear message.
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
 - `events` and `report` choose the target that stands in for an address by what is tracked now.

@@ -11,7 +11,12 @@ type Trail struct {
 	Settled Route `cbor:"6,keyasint"`
 	// Removals are the times at which it ceased to be tracked.
 	Removals []Time `cbor:"5,keyasint,omitempty"`
+	// Unprobed are the times in which it could not be probed, while others of its vantage point could.
+	Unprobed []Span `cbor:"7,keyasint,omitempty"`
 }
+
+// Span is some time. To is zero while it goes on.
+type Span struct{ From, To Time }
 
 // Stay is a route with the times of some traces in a row that found it, of which the first and last are never left out.
 type Stay struct {

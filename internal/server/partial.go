@@ -6,7 +6,9 @@ import (
 	"changewatch.dev/changewatch/internal/alert/oncall"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 // Without implements oncall.Host.
@@ -15,6 +17,11 @@ func (s *Server) Without(shards []int) oncall.Host {
 		*Server
 		*query.Service
 	}{s, s.Omitting(shards)}
+}
+
+// Among implements oncall.Host.
+func (s *Server) Among(own *watched.Own, region *border.Region) oncall.Paths {
+	return s.Narrowed(own, region)
 }
 
 // Upgrading implements oncall.Host.

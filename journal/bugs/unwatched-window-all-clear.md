@@ -21,5 +21,4 @@ For an AS or a large prefix, any other site still vouches. The alternative was t
 **Cost.** A prober that stops during a window, and is not back by its end, now fires `PathsNotBack`. A short outage at the end holds the notice for 30 s, and a silent shard until it answers.
 Paths cannot be listed by an AS or a large prefix that they cross, so such a window counts all of an absent vantage point's. A change that takes over 30 s to find is still missed.
 
-**Still open,** under `excluded-counts-as-seen`. The second model also excluded a window's paths, and was told that every path was back with 50 away. A lapse is a whole vantage point's, and an exclusion is none.
-Counting excluded paths as not back was weighed and not built: one standing exclusion would fire `PathsNotBack` after every window on its way. They need a count of their own. `TestExcludedPathsAreNotSaidToBeBackFromWork` shows it.
+**Afterwards.** Late finds, ASes, large prefixes and excluded paths were [fixed together](back-without-a-probe.md).

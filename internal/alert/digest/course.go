@@ -83,7 +83,7 @@ func (s Sample) Follow(r Round) {
 	for _, t := range r.Trails {
 		if m := byName[Name{t.VP, t.Dest}]; m != nil {
 			m.witness(t)
-			m.untracked = untracked(t)
+			m.untracked, m.unprobed = untracked(t), unprobed(t, r.Now)
 		}
 	}
 	for _, m := range all {
@@ -313,7 +313,7 @@ func (s Sample) Phases(paths uint32, unwatched map[route.VP][]Stretch) []Phase {
 		for _, t := range m.course {
 			times = append(times, t.at)
 		}
-		lapses := slices.DeleteFunc(slices.Clone(unwatched[m.vp]), func(l Stretch) bool {
+		lapses := slices.DeleteFunc(slices.Concat(unwatched[m.vp], m.unprobed), func(l Stretch) bool {
 			return len(times) == 0 || l.To != 0 && l.To <= times[0] || m.closed != 0 && l.From >= m.closed
 		})
 		for _, h := range slices.Concat(m.holds, lapses) {

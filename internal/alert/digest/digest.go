@@ -75,8 +75,8 @@ type move struct {
 	// wantsTrace says that a trace made now would end that. One within traceLag of the change would not.
 	wantsTrace bool
 	// closed is its round's end.
-	closed    route.Time
-	untracked []Stretch
+	closed              route.Time
+	untracked, unprobed []Stretch
 	// outage says that it was cut off at some time, and healed that it got through again while the round went on.
 	outage, healed bool
 }

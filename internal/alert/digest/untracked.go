@@ -1,10 +1,25 @@
 package digest
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/route"
 )
+
+// ShortLapse is the longest that leaves an outage in no doubt. A failover makes one.
+const ShortLapse = time.Minute
+
+// unprobed returns a path's own lapses that are not short. now is zero if its round is closed.
+func unprobed(t route.Trail, now route.Time) (gaps []Stretch) {
+	for _, gap := range t.Unprobed {
+		if to := cmp.Or(gap.To, now); to == 0 || to.Sub(gap.From) > ShortLapse {
+			gaps = append(gaps, Stretch(gap))
+		}
+	}
+	return gaps
+}
 
 // untracked returns the times from each of a path's removals until it was next traced.
 func untracked(t route.Trail) (gaps []Stretch) {

@@ -33,20 +33,27 @@ const (
 	complainEvery = time.Minute
 )
 
+// Paths lists and counts them.
+type Paths interface {
+	ListPaths(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)
+	CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPathsResponse, error)
+}
+
 // Host is the server that a Desk works in.
 type Host interface {
 	ListEvents(context.Context, *api.ListEventsRequest) (*api.ListEventsResponse, error)
 	GetEvent(context.Context, *api.GetEventRequest) (*api.GetEventResponse, error)
-	ListPaths(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)
+	Paths
+	// Among has only the paths that are chosen by their own lapses, and cross a region. Either may be nil. It must wait for an upgrade's end.
+	Among(*watched.Own, *border.Region) Paths
 	// ListCutShort lists only those of an event's paths that were traced as cut off. It must wait for an upgrade's end.
 	ListCutShort(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)
 	GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error)
-	CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPathsResponse, error)
 	Trace(context.Context, *api.TraceRequest) (*api.GetRouteResponse, error)
 
 	// Trails returns the traces that paths had between two times, of which the second may be zero. It has none while an upgrade rolls.
 	Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error)
-	// Lapses returns the times since some moment in which the vantage points of some paths measured nothing.
+	// Lapses returns the times since some moment in which the vantage points of some paths measured nothing, and then the paths' own lapses.
 	Lapses(ctx context.Context, of *api.PathFilter, since route.Time) (map[route.VP][]watched.Lapse, error)
 	Crossing(context.Context, border.Place, func(*api.Cause) bool, *api.GetImpactRequest) (*api.GetImpactResponse, error)
 	// Silent returns the shards that cannot be read now, and Without a Host whose answers lack their paths.

@@ -74,7 +74,7 @@ func TestALaterEventDoesNotUndoARecovery(t *testing.T) {
 }
 
 func TestAWindowCountsThePathsThatAnUndoLeftBehind(t *testing.T) {
-	got, err := (&Desk{host: movedOn{}}).aftermath(t.Context(), work{Window: &api.Window{EventIds: []uint64{1}}}, func([]*api.Path) {})
+	got, _, err := (&Desk{host: movedOn{}}).aftermath(t.Context(), work{Window: &api.Window{EventIds: []uint64{1}}}, func([]*api.Path) {})
 	// The ones with no trace since are not known to be back.
 	if err != nil || got.GetPaths() != 3 || got.GetExamples()[1].GetDestination() != "203.0.113.5" || got.GetExamples()[2].GetDestination() != "203.0.113.6" {
 		t.Errorf("got %v and %v", got, err)

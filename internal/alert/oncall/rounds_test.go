@@ -28,7 +28,7 @@ func (h flapped) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api
 func TestALaterRoundHidesNoPathThatAnEarlierLeftBehind(t *testing.T) {
 	for name, w := range map[string]*api.Window{"within the window": {End: wire.Stamp(70)}, "after it": {End: wire.Stamp(30)}} {
 		w.EventIds = []uint64{1}
-		if got, err := (&Desk{host: flapped{}}).aftermath(t.Context(), work{Window: w}, func([]*api.Path) {}); err != nil || got.GetPaths() != 3 {
+		if got, _, err := (&Desk{host: flapped{}}).aftermath(t.Context(), work{Window: w}, func([]*api.Path) {}); err != nil || got.GetPaths() != 3 {
 			t.Errorf("with a second round %s: %v and %v", name, got, err)
 		}
 	}

@@ -109,17 +109,17 @@ func (d *Desk) GetSummary(ctx context.Context, req *api.GetSummaryRequest) (*api
 	return res, nil
 }
 
-// longLapses returns those that some rounds' paths may have had. A short one, as of a failover, does not put an outage in doubt.
+// longLapses returns those that some rounds' vantage points may have had. A path's own are in its trail.
 func (d *Desk) longLapses(ctx context.Context, rounds []pastRound, vp string, now route.Time) (map[route.VP][]digest.Stretch, error) {
 	since := now
 	for _, r := range rounds {
 		since = min(since, wire.Time(r.GetBeganAt()))
 	}
-	lapses, err := d.host.Lapses(ctx, &api.PathFilter{VantagePoint: vp}, since.Add(-time.Minute))
+	lapses, err := d.host.Lapses(ctx, &api.PathFilter{VantagePoint: vp}, since.Add(-digest.ShortLapse))
 	long := map[route.VP][]digest.Stretch{}
 	for vp, its := range lapses {
 		for _, l := range its {
-			if l.To.Sub(l.From) > time.Minute && !l.CutOff {
+			if l.To.Sub(l.From) > digest.ShortLapse && !l.CutOff && !l.Own {
 				long[vp] = append(long[vp], digest.Stretch{From: l.From, To: l.To})
 			}
 		}

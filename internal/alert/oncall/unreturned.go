@@ -76,7 +76,7 @@ const mostNamed = 10_000
 // work is a window, with what each vantage point may have missed of it.
 type work struct {
 	*api.Window
-	unseen map[string]unseen
+	unseen map[string][]*unseen
 	// brief leaves out all but a few of each one's unseen paths.
 	brief bool
 }
@@ -102,8 +102,10 @@ func (d *Desk) eachUnreturned(ctx context.Context, w work, from place, visit fun
 			return err
 		}
 		maps.DeleteFunc(paths, func(_ string, p *api.Path) bool { return sameWay(p.GetOldRoute(), p.GetNewRoute()) })
-		if err := d.addUnseen(ctx, w.unseen[vp], w.brief, paths); err != nil {
-			return err
+		for _, u := range w.unseen[vp] {
+			if err := d.addUnseen(ctx, u, w.brief, paths); err != nil {
+				return err
+			}
 		}
 		for _, dest := range slices.Sorted(maps.Keys(paths)) {
 			if (vp != from.vp || dest >= from.dest) && !visit(paths[dest]) {
@@ -143,7 +145,8 @@ func (d *Desk) lasting(ctx context.Context, w work) (map[string][]*api.Event, er
 // addLate adds the vantage points that missed a window's end, with the rounds that they found as they caught up.
 // Those are dated after the window, and page like any other, but may well be its work.
 func (d *Desk) addLate(ctx context.Context, w work, byVP map[string][]*api.Event) error {
-	for vp, u := range w.unseen {
+	for vp, its := range w.unseen {
+		u := slices.MaxFunc(its, func(a, b *unseen) int { return cmp.Compare(a.until, b.until) })
 		filter := &api.PathFilter{VantagePoint: vp}
 		events, err := d.allEvents(ctx, &api.ListEventsRequest{Since: w.GetEnd(), Until: wire.Stamp(max(u.until, wire.Time(w.GetEnd())+1)), Filter: filter, MinPaths: 1, NoBackground: true})
 		if err != nil {
@@ -186,7 +189,7 @@ func (d *Desk) moved(ctx context.Context, w work, vp string, events []*api.Event
 	for _, e := range events {
 		req := &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: reported, Filter: &api.PathFilter{VantagePoint: vp}, Routes: true}
 		if w.precedes(e) {
-			req.Through = w.unseen[vp].through
+			req.Through = w.unseen[vp][0].through
 		}
 		var its []*api.Path
 		err := d.eachPath(ctx, req, func(p *api.Path) { its = append(its, p) })

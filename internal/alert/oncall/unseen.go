@@ -1,7 +1,6 @@
 package oncall
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -11,31 +10,51 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
-// That a window has no open event says nothing of the paths that nobody was watching as it ended.
+// That a window has no open event says nothing of the paths that nobody was watching as it ended. Traces must show those to be back.
 
-// catchUp is how long a vantage point is given to find what has changed while it was not watching.
+// catchUp is the least that a vantage point is given to find what has changed while it was not watching.
 const catchUp = 30 * time.Second
 
-// unseen is what one vantage point may have missed of a window's work.
+// unseen is some of a vantage point's paths, which went unwatched together as a window ended.
 type unseen struct {
 	vp string
+	// own chooses them, unless they are all.
+	own *watched.Own
 	// through is the work's hops. If it is empty, any path may have crossed the work.
 	through string
-	// It last watched at since, and has caught up at until.
-	since, until route.Time
-	// paths counts those that crossed the work then. It is zero once it has caught up.
+	// They were last watched at since, and again from resumed. Rounds that began before until may be the work's.
+	since, resumed, until route.Time
+	// early says that their lapse began before the window, lasting that it goes on, and vouched that others speak for them.
+	early, lasting, vouched bool
+	// paths counts those that crossed the work. It is zero once enough have been traced.
 	paths uint32
+	// sample has a few of those: all of it while paths is set, and then those that were found to have moved.
+	sample []*api.Path
+	// untraced are those of it that a trace is wanted of.
+	untraced []*api.Path
 }
 
-func (u unseen) request() *api.ListPathsRequest {
+func (u *unseen) request() *api.ListPathsRequest {
 	return &api.ListPathsRequest{Filter: &api.PathFilter{VantagePoint: u.vp}, Through: u.through, At: wire.Stamp(u.since)}
 }
 
-// unseenOf returns, by name, the vantage points that did not watch a window's end.
-func (d *Desk) unseenOf(ctx context.Context, w *api.Window) (map[string]unseen, error) {
+// whole reports whether the lapse was the vantage point's.
+func (u *unseen) whole() bool { return u.own == nil || u.own.None }
+
+func (d *Desk) among(own *watched.Own, region *border.Region) Paths {
+	if own == nil && region == nil {
+		return d.host
+	}
+	return d.host.Among(own, region)
+}
+
+// unseenOf returns, by vantage point, the paths that were not watched at a window's end.
+func (d *Desk) unseenOf(ctx context.Context, w *api.Window) (map[string][]*unseen, error) {
 	inv, now, err := d.readInventory(ctx)
 	start, end := wire.Time(w.GetStart()), min(wire.Time(w.GetEnd()), now)
 	if err != nil || end <= start {
@@ -45,84 +64,145 @@ func (d *Desk) unseenOf(ctx context.Context, w *api.Window) (map[string]unseen, 
 	if err != nil {
 		return nil, err
 	}
-	all := map[string]unseen{}
-	var absent []string
+	var all []*unseen
 	for vp, its := range lapses {
-		u, named := unseen{vp: string(vp)}, slices.Contains(w.GetVantagePoints(), string(vp))
-		for _, l := range its {
-			if l.From > u.until && l.From < end {
-				u.since = l.From
-			} else if l.From > u.until {
-				break
-			}
-			u.until = l.To.Add(catchUp)
-		}
-		var concerned bool
-		if u.through, concerned = inv.hopsOfWindow(w, named); !concerned || u.until <= end {
+		through, concerned := inv.hopsOfWindow(w, slices.Contains(w.GetVantagePoints(), string(vp)))
+		if !concerned {
 			continue
 		}
-		allAlong := u.since < start
-		if u.since = max(u.since, start); now < u.until {
-			if u.paths, err = d.countUnseen(ctx, u); err != nil {
-				return nil, err
-			}
-			if allAlong && !named && u.paths > 0 {
-				absent = append(absent, u.vp)
-			}
-		}
-		all[u.vp] = u
-	}
-	if len(absent) == 0 {
-		return all, nil
-	}
-	// Some prober is always down. Others that cross the work speak for one that took no part in the window.
-	vouched, err := d.othersWatch(ctx, inv, w, all, absent)
-	if vouched {
-		for _, vp := range absent {
-			delete(all, vp)
+		its = slices.DeleteFunc(slices.Clone(its), func(l watched.Lapse) bool { return l.Own && d.host.Upgrading() })
+		for _, u := range unseenAt(its, start, end, now) {
+			u.vp, u.through, u.early, u.lasting = string(vp), through, u.since < start, u.resumed >= now
+			u.since, u.until, all = max(u.since, start), u.resumed.Add(catchUp), append(all, u)
 		}
 	}
-	return all, err
+	if err := d.vouch(ctx, inv, w, all); err != nil {
+		return nil, err
+	}
+	byVP := map[string][]*unseen{}
+	for _, u := range all {
+		if err := d.examine(ctx, u, start, now); err != nil {
+			return nil, err
+		}
+		if u.paths > 0 || !u.lasting { // what it has found since counts, whoever vouches
+			byVP[u.vp] = append(byVP[u.vp], u)
+		}
+	}
+	return byVP, nil
 }
 
-// countUnseen counts nothing for a vantage point that has no paths left, since it will never catch up.
-func (d *Desk) countUnseen(ctx context.Context, u unseen) (uint32, error) {
-	left, err := d.host.CountPaths(ctx, unseen{vp: u.vp}.request())
+// unseenAt groups a vantage point's paths by the lapses that they had not caught up with at a window's end.
+func unseenAt(lapses []watched.Lapse, start, end, now route.Time) (all []*unseen) {
+	span, whole := watched.Own{From: max(end.Add(-catchUp), start-1), To: end, Start: start}, &unseen{}
+	for _, l := range lapses {
+		like, overlaps := span.Of(l.From, l.To, now)
+		i := slices.IndexFunc(all, func(u *unseen) bool { return *u.own == like })
+		switch {
+		case l.Own && !overlaps:
+		case l.Own && i < 0:
+			all = append(all, &unseen{own: &like, since: l.From, resumed: l.To})
+		case l.Own:
+			all[i].since, all[i].resumed = min(all[i].since, l.From), max(all[i].resumed, l.To)
+		case l.From <= whole.resumed.Add(catchUp):
+			whole.resumed = l.To
+		case l.From < end:
+			whole.since, whole.resumed = l.From, l.To
+		}
+	}
+	if whole.resumed <= span.From {
+		return all
+	}
+	if span.None = true; len(all) > 0 {
+		whole.own = &span
+	}
+	return append(all, whole)
+}
+
+// examine finds how many of the paths crossed the work, and what traces have shown of a sample since they are watched again.
+func (d *Desk) examine(ctx context.Context, u *unseen, start, now route.Time) error {
+	if u.vouched {
+		return nil
+	}
+	paths, req := d.among(u.own, nil), u.request()
+	left, err := count(ctx, paths, &api.ListPathsRequest{Filter: req.GetFilter()})
+	if left == 0 { // so none will ever be traced
+		return err
+	}
+	if u.paths, err = count(ctx, paths, req); u.paths == 0 {
+		return err
+	}
+	req.Routes, req.OneIn = true, (u.paths+mostSummoned-1)/mostSummoned
+	if err := eachListed(ctx, paths.ListPaths, req, func(p *api.Path) { u.sample = append(u.sample, inDoubt(p)) }); err != nil {
+		return err
+	}
+	var traced []route.Time
+	tracked := 0
+	err = d.eachAsItIs(ctx, u.sample, func(p, is *api.Path) {
+		tracked++
+		switch at := wire.Time(is.GetRoute().GetMeasuredAt()); {
+		case u.lasting:
+		case at >= u.resumed && !is.GetImported():
+			p.NewRoute, traced = is.GetRoute(), append(traced, at)
+		default:
+			u.untraced = append(u.untraced, p)
+		}
+	})
+	enough := min(tracked, leastWitnesses)
+	if err != nil || enough > 0 && (now < u.until || len(traced) < enough) {
+		return err
+	}
+	if slices.Sort(traced); enough > 0 {
+		u.until = max(u.until, traced[enough-1]+1)
+	}
+	var moved []*api.Path
+	for _, p := range u.sample {
+		if away, err := d.leftWork(ctx, p, u.through, start); err != nil {
+			return err
+		} else if away {
+			p.Current, moved = new(true), append(moved, p)
+		}
+	}
+	u.paths, u.sample, u.untraced = 0, moved, nil
+	return nil
+}
+
+func inDoubt(p *api.Path) *api.Path {
+	return &api.Path{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination(), OldRoute: p.GetRoute(), Current: new(false)}
+}
+
+// count takes a vantage point that is gone to have no paths.
+func count(ctx context.Context, paths Paths, req *api.ListPathsRequest) (uint32, error) {
+	res, err := paths.CountPaths(ctx, req)
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return 0, nil
-	} else if left.GetPaths() == 0 {
-		return 0, err
 	}
-	count, err := d.host.CountPaths(ctx, u.request())
-	return count.GetPaths(), err
+	return res.GetPaths(), err
 }
 
-// othersWatch reports whether each of a window's hops that some absent vantage points cross is also crossed by one that is in no doubt.
-func (d *Desk) othersWatch(ctx context.Context, inv inventory, w *api.Window, all map[string]unseen, absent []string) (_ bool, err error) {
-	count := func(vp, through string) uint32 {
-		res, failure := d.host.CountPaths(ctx, unseen{vp: vp, through: through, since: wire.Time(w.GetStart())}.request())
-		err = cmp.Or(err, failure)
-		return res.GetPaths()
+// leftWork reports whether a path's new route may be the doing of work that began at some time, whether or not an event has it yet.
+// With no hops to go by, a change that has been ruled to be the path's alone is taken for an everyday one.
+func (d *Desk) leftWork(ctx context.Context, p *api.Path, through string, start route.Time) (bool, error) {
+	old, next := p.GetOldRoute(), p.GetNewRoute()
+	left := func(hop string) bool {
+		return slices.Contains(old.GetHops(), hop) && !slices.Contains(next.GetHops(), hop)
 	}
-	places := []string{all[absent[0]].through}
-	for _, hop := range w.GetHops() {
-		if through, concerned := inv.hopsOfWindow(&api.Window{Hops: []string{hop}}, false); concerned && !slices.Contains(places, through) {
-			places = append(places, through)
+	if next == nil || sameWay(old, next) ||
+		through != "" && !slices.ContainsFunc(strings.Split(through, ","), left) && route.ReachOf(hopsOf(old), hopsOf(next)) != route.Short {
+		return false, nil
+	}
+	h, err := d.host.GetHistory(ctx, &api.GetHistoryRequest{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
+	var before, last *api.Change
+	for _, last = range h.GetChanges() {
+		if wire.Time(last.GetRoute().GetMeasuredAt()) <= start {
+			before = last
 		}
 	}
-	for _, through := range places {
-		doubted, crossed := uint32(0), false
-		for vp, u := range all {
-			if u.paths > 0 {
-				n := count(vp, through)
-				doubted, crossed = doubted+n, crossed || n > 0 && slices.Contains(absent, vp)
-			}
-		}
-		if crossed && count("", through) <= doubted || err != nil {
-			return false, err
-		}
+	switch last.GetFate() {
+	case api.Fate_FATE_BALANCING, api.Fate_FATE_CORRECTION, api.Fate_FATE_UNDO:
+		return false, err
+	default:
+		return !sameWay(before.GetRoute(), next) && (through != "" || last.GetFate() != api.Fate_FATE_NOT_SPREADING), err
 	}
-	return true, nil
 }
 
 // hopsOfWindow returns the hops by which a vantage point's paths cross a window's work, and whether any can.
@@ -151,23 +231,28 @@ func (inv inventory) hopsOfWindow(w *api.Window, named bool) (through string, co
 	return strings.Join(wire.Addrs(hops), ","), len(hops) > 0
 }
 
-// addUnseen adds the paths that may have moved unseen to some others, by destination. If brief is set, it reads only enough to summon.
-func (d *Desk) addUnseen(ctx context.Context, u unseen, brief bool, paths map[string]*api.Path) error {
-	req, read := u.request(), 0
-	if req.Routes, req.PageSize = true, mostNamed; brief {
-		req.PageSize = mostSummoned
-	}
-	for more := u.paths > 0; more; more = req.GetPageToken() != "" && (!brief || read < mostSummoned) {
-		page, err := d.host.ListPaths(ctx, req)
-		if err != nil {
-			return err
+// addUnseen adds the paths that may have moved unseen to some others, by destination. If brief is set, it adds only the sample.
+func (d *Desk) addUnseen(ctx context.Context, u *unseen, brief bool, paths map[string]*api.Path) error {
+	add := func(p *api.Path) {
+		if paths[p.GetDestination()] == nil {
+			paths[p.GetDestination()] = p
 		}
-		for _, p := range page.GetPaths() {
-			if read++; paths[p.GetDestination()] == nil {
-				paths[p.GetDestination()] = &api.Path{VantagePoint: u.vp, Destination: p.GetDestination(), OldRoute: p.GetRoute(), Current: new(false)}
-			}
-		}
-		req.PageToken = page.GetNextPageToken()
 	}
-	return nil
+	for _, p := range u.sample {
+		add(p)
+	}
+	if brief || u.paths == 0 {
+		return nil
+	}
+	req := u.request()
+	req.Routes = true
+	return eachListed(ctx, d.among(u.own, nil).ListPaths, req, func(p *api.Path) { add(inDoubt(p)) })
+}
+
+// inDoubt counts a vantage point's paths that wait to be watched again, or for enough of them to be traced.
+func (w work) inDoubt(vp string) (paths uint32) {
+	for _, u := range w.unseen[vp] {
+		paths += u.paths
+	}
+	return paths
 }

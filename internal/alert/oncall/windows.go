@@ -3,6 +3,7 @@ package oncall
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -116,15 +117,19 @@ func (r *reckoner) step(ctx context.Context) error {
 		if due[name] = r.due[name]; !w.Sealed || w.AllBack() || began.Before(due[name]) {
 			continue
 		}
-		first, awaited := w.Plan.Is.GetAftermath() == nil, 0
+		first := w.Plan.Is.GetAftermath() == nil
 		missed, err := r.unseenOf(ctx, w.Plan.Is)
 		if err != nil {
 			failures = errors.Join(failures, err)
 			continue
 		}
-		aftermath, err := r.aftermath(ctx, work{w.Plan.Is, missed, true}, func(unprobed []*api.Path) {
+		for _, its := range missed {
+			for i, u := range its {
+				r.summons.call(fmt.Sprint("window ", name, " unseen ", i), u.untraced, mostSummoned)
+			}
+		}
+		aftermath, awaited, err := r.aftermath(ctx, work{w.Plan.Is, missed, true}, func(unprobed []*api.Path) {
 			if _, ends := w.Alarm(); first || now < ends {
-				awaited += max(len(unprobed), int(missed[unprobed[0].GetVantagePoint()].paths))
 				r.summons.call("window "+name, unprobed, mostSummoned)
 			}
 		})
@@ -134,7 +139,7 @@ func (r *reckoner) step(ctx context.Context) error {
 		}
 		took := time.Since(began)
 		due[name] = began.Add(20 * took)
-		if left := tracesAwaited - now.Sub(wire.Time(w.Plan.Is.GetEnd())) - took; first && awaited > 0 && awaited == int(aftermath.GetPaths()) && left > took {
+		if left := tracesAwaited - now.Sub(wire.Time(w.Plan.Is.GetEnd())) - took; first && awaited > 0 && awaited == aftermath.GetPaths() && left > took {
 			due[name] = began.Add(min(20*took, describeEvery, left))
 			continue
 		}
@@ -150,10 +155,10 @@ func (r *reckoner) step(ctx context.Context) error {
 	return failures
 }
 
-// aftermath hands those that await a trace to summon, a vantage point's at a time.
-func (d *Desk) aftermath(ctx context.Context, w work, summon func([]*api.Path)) (*api.Aftermath, error) {
+// aftermath hands those that await a trace to summon, a vantage point's at a time. It also returns how many of the paths are only awaited.
+func (d *Desk) aftermath(ctx context.Context, w work, summon func([]*api.Path)) (_ *api.Aftermath, awaited uint32, _ error) {
 	const examples = 20
-	out, visited := &api.Aftermath{}, map[string]uint32{}
+	out, visited, waiting := &api.Aftermath{}, map[string]uint32{}, map[string]uint32{}
 	var unprobed []*api.Path
 	flush := func(next string) {
 		if len(unprobed) > 0 && unprobed[0].GetVantagePoint() != next {
@@ -165,6 +170,7 @@ func (d *Desk) aftermath(ctx context.Context, w work, summon func([]*api.Path)) 
 	err := d.eachUnreturned(ctx, w, place{}, func(p *api.Path) bool {
 		if flush(p.GetVantagePoint()); p.Current != nil && !p.GetCurrent() {
 			unprobed = append(unprobed, p)
+			waiting[p.GetVantagePoint()]++
 		}
 		visited[p.GetVantagePoint()]++
 		if out.Paths++; len(out.Examples) < examples {
@@ -172,8 +178,12 @@ func (d *Desk) aftermath(ctx context.Context, w work, summon func([]*api.Path)) 
 		}
 		return true
 	})
-	for vp, u := range w.unseen {
-		out.Paths += u.paths - min(visited[vp], u.paths)
+	for vp := range w.unseen {
+		doubted := w.inDoubt(vp)
+		out.Paths, waiting[vp] = out.Paths+doubted-min(visited[vp], doubted), max(waiting[vp], doubted)
 	}
-	return out, err
+	for _, paths := range waiting {
+		awaited += paths
+	}
+	return out, awaited, err
 }

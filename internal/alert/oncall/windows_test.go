@@ -1,16 +1,19 @@
 package oncall
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/watched"
 )
 
@@ -147,6 +150,17 @@ func TestAWindowsEndIsToldWithinAMinuteThoughItsTracesAreStillAwaited(t *testing
 	}
 }
 
+// answerSummons has the next few paths that are wanted of ams traced on the routes that they have.
+func (s *scene) answerSummons() {
+	dests, _ := s.watcher.summons.next("ams", tracesAtOnce)
+	for _, p := range slices.Concat(s.paths, s.earlierPaths) {
+		if slices.Contains(dests, p.GetDestination()) {
+			p.Route = proto.CloneOf(p.GetRoute())
+			p.Route.MeasuredAt = wire.Stamp(s.now)
+		}
+	}
+}
+
 func TestAWindowThatNobodyWatchedGivesNoAllClear(t *testing.T) {
 	for resumed, kinds := range map[time.Duration]string{5 * time.Second: "window_ended", 2 * time.Minute: "window_ended paths_back"} {
 		s := newScene(t)
@@ -158,7 +172,9 @@ func TestAWindowThatNobodyWatchedGivesNoAllClear(t *testing.T) {
 		s.skip(time.Hour)
 		s.lapses = map[route.VP][]watched.Lapse{"ams": {{From: s.now.Add(-time.Minute), To: s.now.Add(resumed)}}}
 		for range 180 {
-			s.run(time.Second)
+			if s.run(time.Second); s.now > s.lapses["ams"][0].To {
+				s.answerSummons()
+			}
 			if err := (&reckoner{Desk: s.watcher.Desk}).step(t.Context()); err != nil {
 				t.Fatal(err)
 			}

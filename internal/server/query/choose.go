@@ -10,6 +10,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/route/detour"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -17,6 +18,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 	"changewatch.dev/changewatch/internal/store/target"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 // choice says which paths a request is about. Zones goes with neither Event nor Through.
@@ -33,6 +35,9 @@ type choice struct {
 	Edition *uint64 `cbor:",omitempty"`
 	// CutShort keeps only those of an event's paths that were traced as cut off.
 	CutShort bool `cbor:",omitempty"`
+	// Own and Region are as in Narrowed.
+	Own    *watched.Own   `cbor:",omitempty"`
+	Region *border.Region `cbor:",omitempty"`
 }
 
 // accounted reports whether the paths have states.
@@ -40,6 +45,7 @@ func (c *choice) accounted() bool { return c.Event != nil || c.Zones != nil }
 
 func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 	c.At, c.OneIn, c.CutShort = instant(req.GetAt()), req.GetOneIn(), a.cutShort
+	c.Own, c.Region = a.own, a.region
 	accounted := req.GetEventId() != 0 || req.GetZonesOf() != nil
 	switch {
 	case req.GetZonesOf() != nil && (req.GetEventId() != 0 || req.GetThrough() != ""), accounted && c.At != 0:
@@ -137,7 +143,11 @@ type chooser struct {
 
 func (r *read) chooser(c *choice) (*chooser, error) {
 	dests, err := r.matching(c.Filter)
-	return &chooser{read: r, choice: c, dests: dests, from: r.sources(c.Filter), zones: map[int]*ledger.Account{}}, err
+	chooser := &chooser{read: r, choice: c, dests: dests, from: r.sources(c.Filter), zones: map[int]*ledger.Account{}}
+	if err == nil && c.Region != nil {
+		err = chooser.enterRegion()
+	}
+	return chooser, err
 }
 
 func (c *chooser) ledger(s *shard.State) (*shard.EventLedger, error) {
@@ -211,6 +221,9 @@ func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths 
 		paths, past, err = c.latest(s, vp)
 		return err
 	})
+	if err == nil && c.Own != nil {
+		err = c.keepOwn(index, paths, past.unsure)
+	}
 	if err != nil {
 		return nil, 0, err
 	}

@@ -16,8 +16,10 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 // ErrElsewhere says that a store holds no replica of a shard.
@@ -68,6 +70,9 @@ type Service struct {
 	Sieve func(context.Context, *api.GetEventRequest) (func([]*api.Path) ([]bool, error), error)
 	// cutShort is set for ListCutShort.
 	cutShort bool
+	// own and region are set by Narrowed.
+	own    *watched.Own
+	region *border.Region
 }
 
 // New returns a Service that reads from store.

@@ -50,7 +50,12 @@ var trailsOp = newOp("trails", func(r *read, q *trailsQuestion) (*[]route.Trail,
 				if slices.Sort(dests); s.VP(name) == nil {
 					return nil
 				}
-				return s.Trails(s.VP(name), slices.Compact(dests), q.Since, q.Until, func(t route.Trail) { trails = append(trails, t) })
+				record := s.Watched(s.VP(name), max(r.store.Judged(r.index), r.store.Now()))
+				return s.Trails(s.VP(name), slices.Compact(dests), q.Since, q.Until, func(t route.Trail) {
+					d, _ := s.Table().DestOf(t.Dest)
+					t.Unprobed = record.Unprobed(uint32(d), q.Since)
+					trails = append(trails, t)
+				})
 			})
 			if err != nil {
 				return nil, err

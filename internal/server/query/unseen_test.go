@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,11 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/oncall"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -20,6 +25,10 @@ func (h deskHost) Commit(_ context.Context, e *catalog.Entry) (*catalog.Outcome,
 	return new(h.w.cat.Do(e)), nil
 }
 
+func (h deskHost) Among(own *watched.Own, region *border.Region) oncall.Paths {
+	return h.Narrowed(own, region)
+}
+
 // watchWithout has all the probers but some watch for a time.
 func (w *world) watchWithout(d time.Duration, absent ...int) {
 	for end := w.now.Add(d); w.now < end; {
@@ -28,6 +37,15 @@ func (w *world) watchWithout(d time.Duration, absent ...int) {
 			if !slices.Contains(absent, vp) {
 				w.do(vp, shard.Entry{Heard: []shard.Heard{{VP: vpName(vp), At: w.now, Doing: watched.Watching}}})
 			}
+		}
+	}
+}
+
+// traceSome has so many of each vantage point's paths through west traced through some hop.
+func (w *world) traceSome(core route.Addr, paths int, absent ...int) {
+	for vp := range vps {
+		for n := 1; n <= paths && !slices.Contains(absent, vp); n++ {
+			w.save(vp, probe.Result{Dest: dest(dests - 2*n), Trace: &route.Trace{Route: via(core, dests-2*n), At: w.now}})
 		}
 	}
 }
@@ -55,6 +73,7 @@ func TestPathsAreNotBackFromWorkThatNobodyWatched(t *testing.T) {
 		w.watchWithout(5 * time.Second)
 		want(t, "just after it", notBack(), vps*dests/2)
 		w.westFails()
+		w.traceSome(bypass, 32)
 		w.watchWithout(time.Minute)
 		want(t, "once their event is found, in which one stayed", notBack(), vps*dests/2-1)
 	})
@@ -84,6 +103,7 @@ func TestWhichAbsentProbersLeaveAWindowInDoubt(t *testing.T) {
 		w.watchWithout(70*time.Second, c.during...)
 		want(t, name, notBack(), c.paths)
 		w.watchWithout(40 * time.Second)
+		w.traceSome(west, dests/2-2)
 		want(t, name+", once all have watched again", notBack(), 0)
 	}
 }
@@ -131,5 +151,125 @@ func TestAReportDoesNotCountWhatAPathsOwnProberDidNotWatch(t *testing.T) {
 		const its, others = dests/2 - 1, (vps - 1) * dests / 2
 		want(t, "rerouted path-minutes", all.GetReroutedPathMinutes(), its+3*others)
 		want(t, "unknown path-minutes", all.GetUnknownPathMinutes(), 4*its+2*others)
+	})
+}
+
+func TestUnwatchedWorkThatIsFoundLateGivesNoAllClear(t *testing.T) {
+	w := newWorld(t)
+	w.watchWithout(time.Minute)
+	notBack := w.planWork(t, query.New(w.still()), &api.Window{Hops: []string{west.String()}})
+	w.report(watched.Paused, 90)
+	w.watchWithout(45 * time.Second)
+	want(t, "before any trace", notBack(), vps*dests/2)
+	w.westFails()
+	w.traceSome(bypass, 32)
+	want(t, "paths not back", notBack(), vps*dests/2-1)
+}
+
+func TestAReportDoesNotCountAPathWhileItIsExcluded(t *testing.T) {
+	w := newWorld(t)
+	w.watchWithout(time.Minute)
+	w.westFails()
+	w.exclude(0)
+	w.watchWithout(5 * time.Minute)
+	all := must(w.desk(query.New(w.still())).GetSummary(t.Context(), &api.GetSummaryRequest{})).GetAll()
+	want(t, "unknown path-minutes", all.GetUnknownPathMinutes(), 5*vps)
+}
+
+func TestNobodyVouchesForAPrefixThatOnlyAnAbsentSiteCrosses(t *testing.T) {
+	if absentAtWork(t, netip.PrefixFrom(byway.IP(), 28).Masked().String()) == 0 {
+		t.Error("every path is said to be back")
+	}
+}
+
+func TestExcludedPathsAreNotSaidToBeBackFromWork(t *testing.T) {
+	w := newWorld(t)
+	w.watchWithout(time.Minute)
+	all := make([]uint32, dests)
+	for i := range all {
+		all[i] = uint32(i)
+	}
+	w.exclude(all...)
+	notBack := w.planWork(t, query.New(w.still()), &api.Window{Hops: []string{west.String()}})
+	w.watchWithout(90 * time.Second)
+	want(t, "paths not back", notBack(), vps*dests/2)
+}
+
+func TestUnwatchedPathsAreBackOnlyOnceTraced(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		w.watchWithout(time.Minute)
+		w.watchWithout(time.Minute, 0, 1, 2, 3, 4)
+		notBack := w.planWork(t, s, &api.Window{Hops: []string{west.String()}})
+		w.watchWithout(90*time.Second, 0, 1, 2, 3, 4)
+		w.watchWithout(5*time.Minute, 1)
+		want(t, "with no trace", notBack(), (vps-1)*dests/2)
+		w.traceSome(west, 32, 1)
+		want(t, "once traced, though one prober stays dead", notBack(), 0)
+		w.watchWithout(time.Second, 1)
+		w.traceSome(bypass, 1, 1)
+		want(t, "with a few traced away, and in no event", notBack(), vps-1)
+	})
+}
+
+func TestOthersVouchOnlyForAPrefixOrASThatTheyCross(t *testing.T) {
+	for name, c := range map[string]struct {
+		plan  *api.Window
+		paths int
+	}{
+		"a shared prefix": {&api.Window{Hops: []string{"198.51.100.0/24"}}, 0},
+		"nobody's prefix": {&api.Window{Hops: []string{"192.0.2.0/24"}}, 0},
+		"its own prefix":  {&api.Window{Hops: []string{west.String(), "198.51.100.192/28"}}, dests},
+		"a shared AS":     {&api.Window{Asns: []uint32{64500}}, 0},
+		"its own AS":      {&api.Window{Asns: []uint32{64500, 64501}}, dests},
+	} {
+		both(t, func(t *testing.T, w *world, s *query.Service) {
+			origins := &asn.Table{}
+			origins.Add(netip.MustParsePrefix("198.51.100.0/25"), 64500)
+			origins.Add(netip.MustParsePrefix("198.51.100.128/25"), 64501)
+			w.cat.Do(&catalog.Entry{Origins: origins})
+			w.watchWithout(time.Minute)
+			w.do(1, shard.Entry{Records: []route.Record{{VP: vpName(1), Dest: dest(1), Trace: route.Trace{Route: via(byway, 1), At: w.now}, OwnFlow: true}}})
+			w.watchWithout(time.Minute, 1)
+			notBack := w.planWork(t, s, c.plan)
+			w.watchWithout(80*time.Second, 1)
+			want(t, name, notBack(), c.paths)
+		})
+	}
+}
+
+func TestOnlyAStandingExclusionIsVouchedFor(t *testing.T) {
+	for plan, sites := range map[*api.Window]int{{Hops: []string{west.String()}}: vps, {VantagePoints: []string{"vp1"}}: 1} {
+		both(t, func(t *testing.T, w *world, s *query.Service) {
+			w.watchWithout(time.Minute)
+			w.exclude(0, 2)
+			w.watchWithout(time.Minute)
+			notBack := w.planWork(t, s, plan)
+			w.watchWithout(10 * time.Second)
+			w.exclude(0, 2, dests-2)
+			w.watchWithout(2 * time.Minute)
+			want(t, "while it is excluded", notBack(), sites)
+			w.exclude(0, 2)
+			w.watchWithout(time.Minute)
+			want(t, "once it is allowed", notBack(), sites)
+			w.traceSome(west, 1)
+			want(t, "once it is traced", notBack(), 0)
+		})
+	}
+}
+
+func TestPathsWhoseIPVersionCannotBeProbedAreNeitherBackNorCounted(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		w.watchWithout(time.Minute)
+		w.westFails()
+		notBack := w.planWork(t, s, &api.Window{Hops: []string{east.String()}})
+		for range 300 {
+			w.advance(time.Second)
+			for vp := range vps {
+				w.do(vp, shard.Entry{Heard: []shard.Heard{{VP: vpName(vp), At: w.now, Doing: watched.Watching, Sourceless: probe.IPv4}}})
+			}
+		}
+		want(t, "paths not back", notBack(), vps*dests/2)
+		all := must(w.desk(s).GetSummary(t.Context(), &api.GetSummaryRequest{})).GetAll()
+		want(t, "rerouted path-minutes", all.GetReroutedPathMinutes(), 0)
 	})
 }

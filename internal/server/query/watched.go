@@ -81,7 +81,8 @@ func (a *answer) watchedAfter(kept route.Time, f filter, since, until route.Time
 	return res, nil
 }
 
-// Lapses returns the times since some moment in which each vantage point with paths that pass a filter measured nothing.
+// Lapses returns the times since some moment in which each vantage point with paths that pass a filter measured nothing, in order.
+// After those come the lapses that only some of its paths had.
 func (s *Service) Lapses(ctx context.Context, of *api.PathFilter, since route.Time) (map[route.VP][]watched.Lapse, error) {
 	a := s.begin(ctx)
 	f, err := a.parseFilter(of)
@@ -95,7 +96,7 @@ func (s *Service) Lapses(ctx context.Context, of *api.PathFilter, since route.Ti
 	lapses := map[route.VP][]watched.Lapse{}
 	for _, part := range parts {
 		for _, vp := range *part {
-			if its := watched.Lapses(vp.Losses); its != nil {
+			if its := append(watched.Lapses(vp.Losses), watched.OwnLapses(vp.Losses)...); its != nil {
 				lapses[vp.Name] = its
 			}
 		}

@@ -7,6 +7,8 @@ type Lapse struct {
 	From, To route.Time
 	// CutOff says that it did see its paths dark, and only nothing beyond.
 	CutOff bool
+	// Own says that it concerns only some of the paths.
+	Own bool
 }
 
 // Lapses returns those among a vantage point's losses, in order.
@@ -17,7 +19,7 @@ func Lapses(losses []Loss) (lapses []Lapse) {
 		case last >= 0 && l.From <= lapses[last].To && lapses[last].CutOff == (l.Reason == CutOff):
 			lapses[last].To = l.To
 		default:
-			lapses = append(lapses, Lapse{l.From, l.To, l.Reason == CutOff})
+			lapses = append(lapses, Lapse{From: l.From, To: l.To, CutOff: l.Reason == CutOff})
 		}
 	}
 	return lapses

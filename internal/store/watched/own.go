@@ -1,0 +1,88 @@
+package watched
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// A path's own lapse is one that the rest of its vantage point does not share: it is excluded, or its probes or IP version get nowhere.
+
+func (why Reason) own() bool { return why == Excluded || why == Blind || why == CutOff }
+
+// Own chooses paths by their own lapses that overlap a span of time.
+type Own struct {
+	From, To route.Time
+	// None chooses those that had no such lapse. Otherwise Early says whether it began before Start, and Lasting whether it goes on.
+	None, Early, Lasting bool
+	Start                route.Time
+}
+
+// Of returns the choice of the lapses that are like one, and whether that overlaps the span.
+func (o Own) Of(from, to, now route.Time) (_ Own, overlaps bool) {
+	o.Early, o.Lasting = from < o.Start, to >= now
+	return o, from < o.To && to > o.From
+}
+
+// Keep takes out of some paths those that are not chosen.
+func (r Record) Keep(o Own, paths *roaring.Bitmap) {
+	had := roaring.New()
+	r.eachOwn(paths, func(g Gap) bool {
+		like, overlaps := o.Of(g.From, g.To, r.Now)
+		return overlaps && (o.None || like == o)
+	}, func(g Gap) { had.Or(g.Paths) })
+	if o.None {
+		paths.AndNot(had)
+	} else {
+		paths.And(had)
+	}
+}
+
+// Unprobed returns one path's own lapses since a time, but for those in which it was seen to be cut off.
+func (r Record) Unprobed(path uint32, since route.Time) (spans []route.Span) {
+	r.eachOwn(roaring.BitmapOf(path), func(g Gap) bool { return g.To > since && !g.InPart && g.Reason != CutOff }, func(g Gap) {
+		if g.To >= r.Now {
+			g.To = 0
+		}
+		spans = append(spans, route.Span{From: g.From, To: g.To})
+	})
+	return spans
+}
+
+// eachOwn visits the wanted lapses that any of some paths have had of their own.
+func (r Record) eachOwn(paths *roaring.Bitmap, wanted func(Gap) bool, visit func(Gap)) {
+	for _, g := range r.Paths.Gaps {
+		if g.Reason.own() && wanted(g) && g.Paths.Intersects(paths) {
+			visit(g)
+		}
+	}
+	for i, side := range r.Stops.Sides {
+		gaps := slices.DeleteFunc(side.upTo(r.Now), func(g Gap) bool { return !g.Reason.own() || !wanted(g) })
+		if len(gaps) == 0 {
+			continue
+		}
+		its := roaring.New()
+		for d := range roaring.Values(paths) {
+			if sideOf(r.Dests[d]) == i {
+				its.Add(d)
+			}
+		}
+		for _, g := range gaps {
+			if g.Paths = its; !its.IsEmpty() {
+				visit(g)
+			}
+		}
+	}
+}
+
+// OwnLapses returns those among a vantage point's losses.
+func OwnLapses(losses []Loss) (lapses []Lapse) {
+	for _, l := range losses {
+		if !l.Stop && l.Reason.own() {
+			lapses = append(lapses, Lapse{From: l.From, To: l.To, Own: true})
+		}
+	}
+	return lapses
+}

@@ -1,0 +1,22 @@
+# A window took paths to be back that no probe had seen since its work
+
+**Found by** independent models, testing [an earlier fix](unwatched-window-all-clear.md).
+
+**How it showed.** A window ended with "every path is back" while 50 were away. They were excluded, or only a dead prober's paths crossed its prefix or AS, or their event took over 30 s to find after a pause.
+`report` counted an excluded path as it was last seen.
+
+**Cause.** Three things stood in for a probe of the paths that cross the work: that their vantage point was watching, that it had been for 30 s, and that some other was.
+
+**Fix.** Shards now choose paths by their own lapses (`watched.Own`), and by a prefix or AS that they cross. Both begin at cluster version 2.
+Paths that were unwatched at the end stay in doubt until 32 of them are traced, and the leader asks for those traces. One that is traced off the work counts with or without an event.
+Others speak only for paths that were unwatched from before the window, and only at a place that they cross. So a standing exclusion fires nothing. A trail carries its path's own lapses to the report.
+
+**Weighed.** Counting any changed route would keep a window on an AS or a vantage point open for everyday churn. There a change that is ruled to be the path's alone is left out.
+
+**What failed.** At first no path that had been away all along could vouch. After a pause over a whole window, one dead prober then held it for good.
+
+**Tests.** `query/unseen_test.go`, from `TestUnwatchedWorkThatIsFoundLateGivesNoAllClear` on.
+
+**Cost.** From 32 to 256 traces for each vantage point that missed a window's end. A standing exclusion adds a count for each vantage point and place to a window's reckoning. No probe's or result's path is touched.
+
+**What is left.** Traces are a sample: a few moved paths among thousands can be missed until their turn in the watch. A path that was excluded all along can move alone, while others that cross the same hop stay.
