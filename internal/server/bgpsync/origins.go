@@ -16,8 +16,38 @@ type withdrawal struct {
 	Since  route.Time   `cbor:"2,keyasint"`
 }
 
-// holdOrigins keeps the withdrawn prefixes of others' destinations, so that an outage stays that of their AS.
-// But a customer gets back at once a part of its space that someone else had announced.
+// claim is how well an announcement shows whose some space is.
+type claim int
+
+const (
+	// steering is an own route that is too long to announce, such as a black hole's.
+	steering claim = iota
+	stranger
+	operator
+	customer
+)
+
+func (p *plan) claimOf(prefix netip.Prefix, origin route.ASN) claim {
+	switch {
+	case p.customers[origin] != "":
+		return customer
+	case !slices.Contains(p.own, origin):
+		return stranger
+	case prefix.Bits() > longest(prefix):
+		return steering
+	}
+	return operator
+}
+
+// heir returns the AS of a withdrawn prefix: the same, so that an outage stays its own, unless the prefix around it has a better claim.
+func (p *plan) heir(prefix netip.Prefix, origin route.ASN) route.ASN {
+	if holder, owner, covered := p.routes.LookupPrefixLPM(prefix); covered && p.claimOf(holder, owner) > p.claimOf(prefix, origin) {
+		return owner
+	}
+	return origin
+}
+
+// holdOrigins keeps the withdrawn prefixes of others' destinations.
 func (p *plan) holdOrigins() {
 	withdrawn := map[netip.Prefix]bool{}
 	note := func(addr route.Addr) {
@@ -26,7 +56,7 @@ func (p *plan) holdOrigins() {
 			return
 		}
 		origin, _ := p.origins.Get(prefix)
-		if holder, owner, covered := p.routes.LookupPrefixLPM(prefix); covered && holder != prefix && (p.customers[origin] != "" || p.customers[owner] == "") {
+		if holder, _, covered := p.routes.LookupPrefixLPM(prefix); covered && holder != prefix && p.heir(prefix, origin) == origin {
 			withdrawn[prefix] = true
 		}
 	}
@@ -92,8 +122,11 @@ func (p *plan) mergeOrigins() {
 		}
 	}
 	for prefix, origin := range p.routes.All() {
-		p.nextOrigins.Add(prefix, origin)
 		was, listed := p.origins.Get(prefix)
+		if listed && p.unannounced(prefix, was) && p.claimOf(prefix, origin) == stranger {
+			continue // nothing would give it back after a leak
+		}
+		p.nextOrigins.Add(prefix, origin)
 		if !listed || was != origin {
 			p.summary.OriginsChanged++
 		}

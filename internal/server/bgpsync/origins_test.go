@@ -1,6 +1,7 @@
 package bgpsync
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -99,4 +100,40 @@ func TestAHeldPrefixIsKeptOnceAndTakesNoTraffic(t *testing.T) {
 	req.Traffic = []*api.Traffic{{Prefix: "198.19.2.0/24", Amount: 9}}
 	h.sync("0.0/22=1", req, "0.1[weight:9]")
 	h.wantOrigin("2.9", 2)
+}
+
+func TestOwnSpaceComesBackAtOnceFromAnotherNetwork(t *testing.T) {
+	for _, owner := range []route.ASN{7, 8} {
+		for _, part := range []string{"2.0/24", "2.64/26"} { // the sync tracks only the first itself
+			h, req := newHost(t), &api.SyncDestinationsRequest{AllowShrink: true}
+			h.replies[addr("2.77")] = query.Ignores
+			for _, hijack := range []string{" " + part + "=2", "", ""} {
+				if err := h.try(fmt.Sprintf("0.0/22=%d%s", owner, hijack), req); err != nil {
+					t.Fatal(err)
+				}
+			}
+			h.wantOrigin("2.77", owner)
+		}
+	}
+}
+
+func TestAnEndedBlackHoleRouteLeavesNoOrigin(t *testing.T) {
+	h := newHost(t)
+	h.replies[addr("0.77")] = query.OutOfReach
+	h.sync("0.0/24=2 0.77/32=8", nil, "0.1")
+	h.sync("0.0/24=2", &api.SyncDestinationsRequest{AllowShrink: true}, "0.1")
+	h.wantOrigin("0.77", 2)
+}
+
+func TestAStrangerDoesNotTakeOwnSpaceThatWasLoaded(t *testing.T) {
+	h, listed := newHost(t), &asn.Table{}
+	req := &api.SyncDestinationsRequest{AllowShrink: true, Keep: durationpb.New(0)}
+	listed.Add(netip.MustParsePrefix("198.19.2.0/24"), 8)
+	h.cat.Do(&catalog.Entry{Origins: listed})
+	h.sync("0.0/24=1 2.0/24=2", req, "0.1 2.1")
+	h.wantOrigin("2.9", 8)
+	h.sync("0.0/24=1", req, "0.1")
+	h.wantOrigin("2.9", 8)
+	h.sync("0.0/24=1 2.0/24=7", req, "0.1 2.1[customer:acme]")
+	h.wantOrigin("2.9", 7)
 }

@@ -116,7 +116,7 @@ func (p *plan) takeTable(table *asn.Table) error {
 		if _, announced := p.routes.Get(e.Prefix); announced {
 			e.Withdrawn = 0
 		} else if e.Withdrawn = cmp.Or(e.Withdrawn, p.now); p.now.Sub(e.Withdrawn) < p.keep() {
-			p.routes.Insert(e.Prefix, p.origins.Of(e.Target))
+			p.routes.Insert(e.Prefix, p.heir(e.Prefix, p.origins.Of(e.Target)))
 		} else {
 			continue
 		}
