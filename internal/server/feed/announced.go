@@ -31,6 +31,14 @@ type announced struct {
 	lossy map[*session]bool
 	// arriving has when each session's first tables count as whole, unless more of them comes.
 	arriving map[*session]time.Time
+	// stopped has the routers that may no longer send routes after policy, until one comes.
+	stopped map[scope]bool
+}
+
+// scope is one family of a router's routes.
+type scope struct {
+	session *session
+	afi     uint16
 }
 
 type announcement struct {
@@ -71,10 +79,14 @@ func (a *announced) update(from source, readings []reading, origin route.ASN, wi
 	defer a.mu.Unlock()
 	if a.tables == nil {
 		a.numbers, a.tables, a.lossy, a.sources = map[netip.Prefix][]announcement{}, map[view]*roaring.Bitmap{}, map[*session]bool{}, map[source]doubts{}
+		a.stopped = map[scope]bool{}
 	}
 	if len(a.sources) > mostAnnounced {
 		a.lossy[from.session] = true
 		return
+	}
+	if from.accepted {
+		delete(a.stopped, scope{from.session, from.afi})
 	}
 	was, known := a.sources[from]
 	if was.twoReadings && len(readings) == 1 {
@@ -89,6 +101,14 @@ func (a *announced) update(from source, readings []reading, origin route.ASN, wi
 				a.put(view{from, r.withIDs, p.id}, p.prefix, origin, withdrawn)
 			}
 		}
+	}
+}
+
+func (a *announced) mayHaveEnded(from source) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if _, known := a.sources[from]; known {
+		a.stopped[scope{from.session, from.afi}] = true
 	}
 }
 
@@ -143,6 +163,7 @@ func (a *announced) drop(s *session) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	delete(a.arriving, s)
+	maps.DeleteFunc(a.stopped, func(of scope, _ bool) bool { return of.session == s })
 	maps.DeleteFunc(a.sources, func(from source, _ doubts) bool { return from.session == s })
 	if maps.DeleteFunc(a.tables, func(v view, _ *roaring.Bitmap) bool { return v.session == s }); a.lossy[s] {
 		delete(a.lossy, s)
@@ -154,10 +175,6 @@ func (a *announced) drop(s *session) {
 func (a *announced) counted() (map[view]*roaring.Bitmap, error) {
 	if len(a.lossy) > 0 {
 		return nil, fmt.Errorf("routers have sent over %d prefixes or path ids by BMP, and some were not kept", mostAnnounced)
-	}
-	type scope struct {
-		session *session
-		afi     uint16
 	}
 	filters := map[scope]bool{}
 	for from := range a.sources {
@@ -171,6 +188,8 @@ func (a *announced) counted() (map[view]*roaring.Bitmap, error) {
 			return nil, fmt.Errorf("a BMP message about %v could not be read: have the router connect again, or sync from an MRT dump", from)
 		} else if counts(from) && doubt.twoReadings {
 			return nil, fmt.Errorf("%v can so far be read both with path ids and without: sync later, or from an MRT dump", from)
+		} else if from.accepted && a.stopped[scope{from.session, from.afi}] {
+			return nil, fmt.Errorf("router %v has begun to send routes before policy, and has sent none after policy since: have it connect again", from.session.router)
 		}
 	}
 	counted := maps.Clone(a.tables)

@@ -23,6 +23,7 @@ const (
 type arrival struct {
 	// named has a mark for each prefix so far. It is nil once the table has ended.
 	named *roaring.Bitmap
+	began time.Time
 }
 
 // grows marks some prefixes, and reports whether any is new. One that merely changes is no sign of more to come.
@@ -41,14 +42,14 @@ func (a arrival) grows(readings []reading) (grew bool) {
 func (s *session) arrives(now time.Time, p *peering, table rib, readings []reading, end bool) {
 	was, begun := p.arrivals[table]
 	if !begun {
-		was = arrival{roaring.New()}
+		was = arrival{roaring.New(), now}
 	}
 	switch {
 	case was.named == nil || now.Sub(s.began) > longestArrival:
-		p.arrivals[table] = arrival{}
+		p.arrivals[table] = arrival{began: was.began}
 		return
 	case end:
-		p.arrivals[table] = arrival{}
+		p.arrivals[table] = arrival{began: was.began}
 	case was.grows(readings): // even after a pause, which may have been the network's or this server's
 		p.arrivals[table] = was
 	default:
@@ -62,6 +63,16 @@ func (s *session) arrives(now time.Time, p *peering, table rib, readings []readi
 		a.arriving = map[*session]time.Time{}
 	}
 	a.arriving[s] = now.Add(tablePause)
+}
+
+// replaced returns the table after policy that a new one before policy may stand in for. BMP has no word for ending a table.
+func (p *peering) replaced(now time.Time, by rib) (rib, bool) {
+	if _, begun := p.arrivals[by]; begun {
+		return rib{}, false
+	}
+	by.accepted = true
+	earlier, sent := p.arrivals[by]
+	return by, sent && now.Sub(earlier.began) > tablePause
 }
 
 // arrived names a router that is still sending its tables.

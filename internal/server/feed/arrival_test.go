@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
+	"github.com/osrg/gobgp/v4/pkg/packet/bmp"
 )
 
 func TestATableIsWholeAtItsEndOrAPause(t *testing.T) {
@@ -57,4 +58,22 @@ func TestATableThatStallsInsideAMessageIsNotWhole(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestATableThatItsRouterMayHaveStoppedSendingIsNotSynced(t *testing.T) {
+	accepted := peer
+	accepted.Flags = bmp.BMP_PEER_FLAG_POST_POLICY
+	// Each letter is a second, with a route from after policy or from before it.
+	for story, synced := range map[string]bool{"ab...b": true, "ba...b": true, "b...a": true, "a...b": false, "aaaabb": false, "a...bab": true} {
+		f := unplugged()
+		s := f.newSession(ip("192.0.2.1"))
+		for i, letter := range story {
+			if from, sent := map[rune]bmp.BMPPeerHeader{'a': accepted, 'b': peer}[letter]; sent {
+				s.hear(s.began.Add(time.Duration(i)*time.Second), []byte(announce(from, fmt.Sprintf("198.19.%d.0/24", i+1))))
+			}
+		}
+		if _, err := f.Announced(); (err == nil) != synced {
+			t.Errorf("%s: %v", story, err)
+		}
+	}
 }

@@ -149,6 +149,9 @@ func (s *session) update(now time.Time, header bmp.BMPPeerHeader, body []byte) o
 		}
 		table := ribOf(header, r.family)
 		readings := peering.read(table, r)
+		if former, maybe := peering.replaced(now, table); maybe {
+			s.announced.mayHaveEnded(source{s, who.peer, former})
+		}
 		s.arrives(now, peering, table, readings, false)
 		s.announced.update(source{s, who.peer, table}, readings, peering.origin(header, r), r.withdrawn)
 		whole = whole && len(readings) > 0

@@ -1,0 +1,15 @@
+# Syncs went by a BMP table that its router had stopped sending
+
+**Found by.** An independent model, on FRR.
+
+**How it showed.** A running router was changed from `post-policy` to `pre-policy`, as the manual advises. Later syncs lacked 221 of 283 prefixes and had 55 stale ones, with no warning.
+
+**Cause.** Routes after policy are preferred, and BMP does not say when a router stops sending them.
+
+**Fix.** If a peer's table before policy begins over 2 s later than its table after policy, syncs are refused until the router sends any route after policy in that family, or connects again.
+
+**Not done.** Going by the new table would count routes that policy refuses, if the router sends both. A router that sends both, and later drops one, is not noticed.
+
+**Test.** `TestATableThatItsRouterMayHaveStoppedSendingIsNotSynced`.
+
+**Cost.** A quiet router to which `pre-policy` is added must connect again. One map lookup for each UPDATE.
