@@ -3,6 +3,7 @@ package lists
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,17 +21,32 @@ func (*commentError) Error() string {
 
 // doubts finds the lines whose text shows that their cells may be others than they seem. It must be called before eachRecord.
 func (s *sheet) doubts(widest int) map[int]error {
+	doubts := s.cellsAmongComments(widest)
 	if s.separator == ' ' {
-		return s.blankCells()
+		maps.Copy(doubts, s.blankCells())
 	}
-	return s.cellsAmongComments(widest)
+	return doubts
 }
 
 var quoted = regexp.MustCompile(`"[^"]*"`)
 
+// spacedCells returns what stands apart by more than the one space between words.
+func spacedCells(text string) (cells []string) {
+	for cell := range strings.SplitSeq(text, "  ") {
+		if cell = strings.TrimSpace(cell); cell != "" {
+			cells = append(cells, cell)
+		}
+	}
+	return cells
+}
+
 // cellsAmongComments finds the comments that may be the rest of their rows, as in "Shop # 5,100": the table has room for their cells.
 func (s *sheet) cellsAmongComments(widest int) map[int]error {
-	gaps := func(text string) int { return strings.Count(quoted.ReplaceAllString(text, ""), string(s.separator)) }
+	cut := func(text string) []string { return split(text, s.separator) }
+	if s.separator == ' ' {
+		cut = spacedCells
+	}
+	gaps := func(text string) int { return len(cut(quoted.ReplaceAllString(text, "_"))) - 1 }
 	doubts, most, nearest := map[int]error{}, widest-1, ""
 	for _, line := range s.lines {
 		cells := split(line, s.separator)
@@ -46,8 +62,11 @@ func (s *sheet) cellsAmongComments(widest int) map[int]error {
 	for _, c := range s.comments {
 		kept := s.lines[c.line-1]
 		cells := split(kept, s.separator)
+		if s.separator == ' ' && (gaps(kept) < 1 || len(cells) > most) { // only a short row of aligned columns can have lost some
+			continue
+		}
 		if kept != "" && !isPrefix(cells[len(cells)-1]) && gaps(c.text) > 0 && gaps(kept)+gaps(c.text) <= most {
-			doubts[c.line] = &commentError{split(c.text, s.separator)[1:]}
+			doubts[c.line] = &commentError{cut(c.text)[1:]}
 		}
 	}
 	return doubts
@@ -64,10 +83,12 @@ func wordsIn(line string) int {
 
 // blankCells finds the short rows of an aligned table that are blank under a whole cell of the first full row, and go on after it.
 func (s *sheet) blankCells() map[int]error {
-	doubts, full, widest := map[int]error{}, "", 0
+	// If the full row is spaced, one space is a cell's own, and makes up for no blank.
+	doubts, full, widest, spaced := map[int]error{}, "", 0, false
 	for _, line := range s.lines {
-		if n := wordsIn(line); n > widest && s.key.inRow(split(line, ' ')) {
-			full, widest = line, n
+		n := wordsIn(line)
+		if (n > widest || n == widest && !spaced && len(spacedCells(line)) == n) && s.key.inRow(split(line, ' ')) {
+			full, widest, spaced = line, n, len(spacedCells(line)) == n
 		}
 	}
 	spans := word.FindAllStringIndex(full, -1)
@@ -75,7 +96,7 @@ func (s *sheet) blankCells() map[int]error {
 		span[0], span[1] = utf8.RuneCountInString(full[:span[0]]), utf8.RuneCountInString(full[:span[1]])
 	}
 	for i, line := range s.lines {
-		if !strings.Contains(line, "   ") || wordsIn(line) >= widest {
+		if !strings.Contains(line, "   ") || wordsIn(line) >= widest && (!spaced || len(spacedCells(line)) >= widest) {
 			continue
 		}
 		text := []rune(strings.TrimRight(line, " "))

@@ -32,7 +32,7 @@ func parseExclusions(data []byte) (prefixes []netip.Prefix, err error) {
 		if doubt, ok := errors.AsType[*commentError](r.doubt); ok { // it does not matter if those cells can only be notes
 			longer := r
 			longer.cells = slices.Concat(r.cells, doubt.cells)
-			if _, err := longer.exclusion(); err != nil {
+			if _, err := longer.onlyPrefix(true); err != nil || longer.secondAddress(beginsWithAddress) != nil {
 				return doubt
 			}
 		}

@@ -81,7 +81,7 @@ func (r row) port() (Interface, error) {
 	if router < 0 || r.header == nil && (r.key != 0 || slices.ContainsFunc(r.cells[min(4, len(r.cells)):], filled)) {
 		return Interface{}, errors.New("cannot tell which column names the router: use the header address,router,interface,site")
 	}
-	port := Interface{route.AddrOf(prefix.Addr()), r.cell(router), r.cell(name), r.cell(site), asn.Canonical(prefix).Bits()}
+	port := Interface{route.AddrOf(prefix.Addr()), r.known(router), r.known(name), r.known(site), asn.Canonical(prefix).Bits()}
 	if unit, err := parseWhole(r.cell(r.column(unitNames...))); err == nil && port.Name != "" && !strings.Contains(port.Name, ".") {
 		port.Name = fmt.Sprintf("%s.%d", port.Name, unit)
 	}
@@ -90,6 +90,14 @@ func (r row) port() (Interface, error) {
 	}
 	_, errServer := wire.ParseInterface(port.Message())
 	return port, cmp.Or(err, r.secondAddress(beginsWithAddress, read...), r.aligned(), errServer)
+}
+
+// known is empty for a cell whose formula failed, or all such rows would be one router.
+func (r row) known(i int) string {
+	if beginsWithError(r.cell(i)) {
+		return ""
+	}
+	return r.cell(i)
 }
 
 // parseMask reads "255.255.255.252", "/30" or "30". An empty cell gives zero.

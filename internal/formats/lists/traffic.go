@@ -3,6 +3,7 @@ package lists
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -13,6 +14,7 @@ import (
 func Traffic(path string) ([]*api.Traffic, error) { return load(path, parseTraffic) }
 
 func parseTraffic(data []byte) (all []*api.Traffic, err error) {
+	var unit string
 	err = eachRow(data, func(r row) error {
 		prefix, err := parsePrefix(r.cell(r.key))
 		if err != nil {
@@ -27,6 +29,11 @@ func parseTraffic(data []byte) (all []*api.Traffic, err error) {
 		}
 		if err := r.lengthUnread(column); err != nil {
 			return err
+		}
+		if own := r.cell(r.column("unit", "units", r.name(column)+"_unit")); len(all) == 0 {
+			unit = own
+		} else if own != unit {
+			return fmt.Errorf("its amount is in %.80q, and the first row's in %.80q: give all in one unit", own, unit)
 		}
 		text, err := r.weight(column)
 		amount, _ := catalog.ParseWeight(text)
