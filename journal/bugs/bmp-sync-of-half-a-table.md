@@ -17,3 +17,6 @@ The same tester saw that FRR 8.4 sends nothing when a neighbour is deconfigured.
 **Test.** `TestATableIsWholeAtItsEndOrAPause`, `TestATableThatStallsInsideAMessageIsNotWhole`.
 
 **Cost.** No sync by BMP while any router sends its first tables, for 10 minutes at most after it connects.
+
+**Later** an independent model showed, with a mock router, that one neighbour's End-of-RIB ended the wait for a half-received message of another's table: 2 of 202 prefixes were synced.
+The session had one flag for all its tables. It now counts those that have not ended (`TestOneTablesEndDoesNotEndAnotherThatStalls`).

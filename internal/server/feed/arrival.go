@@ -43,19 +43,20 @@ func (s *session) arrives(now time.Time, p *peering, table rib, readings []readi
 	was, begun := p.arrivals[table]
 	if !begun {
 		was = arrival{roaring.New(), now}
+		s.unended++
 	}
 	switch {
 	case was.named == nil || now.Sub(s.began) > longestArrival:
 		p.arrivals[table] = arrival{began: was.began}
 		return
 	case end:
+		s.unended--
 		p.arrivals[table] = arrival{began: was.began}
 	case was.grows(readings): // even after a pause, which may have been the network's or this server's
 		p.arrivals[table] = was
 	default:
 		return
 	}
-	s.inTable = !end
 	a := s.announced
 	a.mu.Lock()
 	defer a.mu.Unlock()

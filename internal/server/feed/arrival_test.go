@@ -77,3 +77,17 @@ func TestATableThatItsRouterMayHaveStoppedSendingIsNotSynced(t *testing.T) {
 		}
 	}
 }
+
+func TestOneTablesEndDoesNotEndAnotherThatStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := unplugged()
+		r, w := io.Pipe()
+		defer w.Close()
+		go func() { _ = f.readBMP(ip("192.0.2.1"), r) }()
+		_, _ = io.WriteString(w, announce(peer, "198.19.1.0/24")+monitor(peer, bgp.NewEndOfRib(bgp.RF_IPv6_UC))+announce(peer, "198.19.2.0/24")[:20])
+		time.Sleep(time.Minute)
+		if f.announced.arrived(time.Now()) == nil {
+			t.Error("half a table counts as whole")
+		}
+	})
+}

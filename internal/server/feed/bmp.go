@@ -36,9 +36,9 @@ type session struct {
 	ownEnds   map[peerKey]netip.Addr
 	began     time.Time
 	announced *announced
-	// inTable says that a table has grown since the last End-of-RIB.
-	inTable bool
-	// behind says that more of it has been received than heard, such as the first half of a message.
+	// unended counts the tables that have begun, and have had no End-of-RIB.
+	unended int
+	// behind says that more of those has been received than heard, such as the first half of a message.
 	behind atomic.Bool
 }
 
@@ -82,7 +82,7 @@ func (f *Feeds) readBMP(router netip.Addr, r io.Reader) error {
 	messages.Buffer(nil, mostBMP)
 	messages.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		n, message, err := splitBMP(data, atEOF)
-		s.behind.Store(s.inTable && len(data) > n)
+		s.behind.Store(s.unended > 0 && len(data) > n)
 		return n, message, err
 	})
 	for messages.Scan() {
