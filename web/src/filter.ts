@@ -44,9 +44,11 @@ const alike = (a: string, b: string) => a.toLowerCase() === b.toLowerCase();
 export const findNamed = <T extends { name: string }>(all: T[], name: string) =>
   all.find((one) => one.name === name) ?? all.find((one) => alike(one.name, name));
 
-/** The inventory's own spelling of a router or an interface, if text names one of these. */
+/** The inventory's own spelling of a router, an interface or the port of a sub-interface, if text names one of these. */
 export const hopNamed = (ports: Interface[], text: string) =>
-  ports.flatMap((p) => [p.router, `${p.router}:${p.name}`, `${p.router} ${p.name}`]).find((name) => alike(name, text));
+  ports
+    .flatMap((p) => [p.router, `${p.router}:${p.name}`, `${p.router} ${p.name}`, `${p.router}:${p.name.replace(/\.\d*$/, "")}`])
+    .find((name) => alike(name, text));
 
 export const mostPorts = 1000;
 
