@@ -50,6 +50,8 @@ type naming struct {
 	labels  *catalog.LabelsEdition
 	weights *catalog.Weights
 	origins *asn.Table
+	// upgrading says that trails cannot be read yet.
+	upgrading bool
 }
 
 // standing is the counts by which an effect is known to be out of date.
@@ -145,9 +147,9 @@ func (d *Desk) addEffects(ctx context.Context, events []*api.Event, filter *api.
 
 func (d *Desk) keyOf(ctx context.Context, e *api.Event, filter *api.PathFilter) (effectKey, error) {
 	spelt, _ := proto.MarshalOptions{Deterministic: true}.Marshal(filter) // it was decoded a moment ago
-	key := effectKey{event: e.GetId(), round: e.GetRound()}
+	key, upgrading := effectKey{event: e.GetId(), round: e.GetRound()}, d.host.Upgrading()
 	_, err := d.host.ReadCatalog(ctx, func(c *catalog.State) {
-		key.naming = naming{c.LabelsEdition(), c.Weights(), c.Origins()}
+		key.naming = naming{c.LabelsEdition(), c.Weights(), c.Origins(), upgrading}
 		if wanted, all := filter.GetVantagePointLabels(), c.Rules().VPs; len(wanted) > 0 { // a label may move to another vantage point
 			spelt = fmt.Append(spelt, slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(vp route.VP) bool { return !wire.HasLabels(all[vp].Labels, wanted) }))
 		}
