@@ -194,3 +194,38 @@ func TestBeforeTheUpgradeEndsAVantagePointThatWasSetAgainGetsTheWholeList(t *tes
 	round()
 	f.wantAt("a", 1, 2)
 }
+
+func TestAListRemovesARowThatAnOldCopyHadAsAnImport(t *testing.T) {
+	f := goneBack(t, func(f *follower) {
+		f.list(byList, nil, 1)
+		f.meet("a")
+		f.imports("a", 2, 3)
+		f.round()
+	}, func(f *follower) {
+		f.list(byHand, nil, -2)
+		f.list(byList, nil, 2, 3)
+	})
+	f.list(byList, nil, -2, -3)
+	f.catchUp()
+	f.wantAt("a", 1, 3)
+}
+
+func TestAListRemovesARowThatLeftAndCameBackSinceACopyFromBeforeTheUpgrade(t *testing.T) {
+	f, old := newFollower(t), newFollower(t)
+	for f, by := range map[*follower]catalog.Entry{f: byList, old: {}} { // the upgrade gives the list its rows
+		f.list(catalog.Entry{}, []route.VP{"a"}, 1)
+		f.list(by, nil, 2, 3)
+	}
+	old.Do(&shard.Entry{Now: start, Version: roster.FirstVersion, Edits: old.catalog.Edits()}, old.rows)
+	f.catchUp()
+	for _, change := range []int{-2, 2} {
+		f.list(byList, nil, change)
+		f.catchUp()
+	}
+	f.State, f.rows = old.State, old.rows
+	f.catchUp()
+	f.wantAt("a", 1, 2, 3)
+	f.list(byList, nil, -2)
+	f.catchUp()
+	f.wantAt("a", 1, 3)
+}

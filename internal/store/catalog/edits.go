@@ -47,15 +47,29 @@ func EditsAfter(list []*edit.Edit, number uint64) []*edit.Edit {
 	return list[sort.Search(len(list), func(i int) bool { return list[i].Number > number }):]
 }
 
-// CommonBefore returns the common list as it was before the latest edits, but for some of what those have removed.
+// CommonBefore returns the common list as it was before the latest edits, but for what a person has removed by those.
 func CommonBefore(common []route.Addr, latest []*edit.Edit) []route.Addr {
-	var had, fresh []route.Addr
-	for _, e := range latest {
-		if len(e.VPs) == 0 {
-			had, fresh = append(had, e.Add[e.Fresh:]...), append(fresh, e.Add[:e.Fresh]...)
+	had := map[route.Addr]bool{}
+	for _, e := range slices.Backward(latest) { // the first to name a destination tells
+		if len(e.VPs) > 0 {
+			continue
+		}
+		for i, dest := range e.Add {
+			had[dest] = i >= e.Fresh
+		}
+		for _, dest := range e.Remove {
+			had[dest] = e.Withdrawn
 		}
 	}
-	return without(merge(common, had), fresh)
+	var in, out []route.Addr
+	for dest, was := range had {
+		if was {
+			in = append(in, dest)
+		} else {
+			out = append(out, dest)
+		}
+	}
+	return without(merge(common, in), out)
 }
 
 // takeEdit returns the edit's number. That is no less than the time, so that numbers rise even past a shard that was salvaged

@@ -147,7 +147,9 @@ func (a *applier) relist(l *Lists, common []route.Addr) {
 		if list.Removed != nil {
 			unwanted.Or(roaring.FastAnd(a.origin.Common, a.numbersOf(l.addrs(list.Removed)), a.VP(name).Routes.Unrouted()))
 		}
-		a.untrack(a.VP(name), unwanted)
+		if a.untrack(a.VP(name), unwanted); list.NoOthers && !list.KeepOwn {
+			a.VP(name).Own = nil // the copy's may have been removed, and wanted since
+		}
 		if vp := a.VP(name); list.Own != nil && !list.Own.IsEmpty() {
 			vp.Own = roaring.Or(vp.own(), roaring.And(vp.Routes.Tracked(), a.numbersOf(l.addrs(list.Own))))
 		}
