@@ -41,12 +41,17 @@ func (e *dossier) mayHaveLeft(hop route.Addr) bool { return e.left[hop] > 0 || e
 // cutBefore reports whether a change only shows that an earlier event has cut its path short,
 // or that the router which refuses this one's paths has run out of replies.
 func (e *dossier) cutBefore(c *change) bool {
-	if c.new.Stop == route.Dark && e.cuts() && !e.Dark && !slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Dark && q.Cell.Left(c.old, c.new) }) {
+	if c.new.Stop == route.Dark && e.cuts() && !e.Dark && !e.bars(c) && !slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.Dark && q.Cell.Left(c.old, c.new) }) {
 		return true
 	}
 	return c.new.Stop.Broken() && slices.ContainsFunc(c.v.accounts, func(o *account) bool {
-		return o.e.Began < e.Began.Add(-claimLag) && !o.e.over && o.e.cuts() && (o.e.Dark || c.new.Stop != route.Dark) && o.reported.Contains(uint32(c.dest))
+		return o.e.Began < e.Began.Add(-claimLag) && !o.e.over && o.e.cuts() && (o.e.Dark || c.new.Stop != route.Dark) && o.reported.Contains(uint32(c.dest)) && !c.hadGoneRound(o.e)
 	})
+}
+
+// hadGoneRound reports whether a change starts from a detour by which its path got past an outage.
+func (c *change) hadGoneRound(e *dossier) bool {
+	return !c.old.Stop.Broken() && slices.ContainsFunc(c.v.detours[c.dest], func(was former) bool { return was.by == e && len(route.Diff(was.from, c.old)) > 0 })
 }
 
 // drawnBy returns the latest event, if any, whose new link a change has joined.

@@ -1,8 +1,11 @@
 package plan_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 func TestAPathBehindRationedRefusalsHasOneChange(t *testing.T) {
@@ -14,4 +17,42 @@ func TestAPathBehindRationedRefusalsHasOneChange(t *testing.T) {
 			w.Errorf("%v has changed more than once\n%s", p, w.story(p))
 		}
 	})
+}
+
+func TestRationedRefusalsThatAreHalfMendedAreOneOutage(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		s := provider
+		s.vps, s.shards, s.budget, s.plan.Seed = 1, 1, 150, seed
+		w := newWorld(t, s).discoverProvider()
+		mend := w.reroute(func(p path) bool { return p.dest < 50 }, "x1", "x1 deny1")
+		w.reroute(func(p path) bool { return p.dest >= 50 && p.dest < 100 }, "x1", "x1 deny1")
+		w.run(50 * second)
+		mend()
+		w.run(90 * second)
+		if w.wantEvents(1); w.events()[0].Round > 1 || !w.events()[0].Status.Live() {
+			w.Fatalf("on seed %d, half are still refused\n%s", seed, w)
+		}
+	}
+}
+
+// A router with no route refuses at its own TTL. A firewall does so one later, and perhaps from another address.
+func TestARoutersRationedRefusalsAndSilencesAreOneOutage(t *testing.T) {
+	for _, how := range []string{"x1 deny1", "x1 x1 deny1", "x1 x9 deny1"} {
+		for _, dests := range []int{100, 200} {
+			t.Run(fmt.Sprint(how, " for ", dests), func(t *testing.T) {
+				s := provider
+				s.vps, s.shards, s.noOrigins = 1, 1, false
+				play(t, s, func(w *world) {
+					w.run(50 * second)
+					mend := w.reroute(func(p path) bool { return p.dest < dests }, "x1", how)
+					w.run(70 * second)
+					id := w.awaitEvent(0, 1)
+					mend()
+					w.awaitStatus(40*second, id, event.Undone)
+					w.wantEvents(1)
+				})
+			})
+		}
+	}
 }

@@ -13,6 +13,7 @@ type Place struct {
 	Site
 	// breaks counts those of its changes that cut a route short.
 	changes, breaks int
+	barriers        []Barrier
 	// marks counts the changes with each mark, and order lists those marks as they came.
 	marks map[Mark]int
 	order []Mark
@@ -57,6 +58,9 @@ func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 	}
 	if p.changes++; c.Breaks() {
 		p.breaks++
+	}
+	if b, ok := c.Barrier(); ok {
+		p.barriers = with(p.barriers, b)
 	}
 	for _, m := range c.Marks(asOf) {
 		if p.marks[m]++; p.marks[m] == 1 {
