@@ -51,7 +51,9 @@ func (e *dossier) cutBefore(c *change) bool {
 
 // hadGoneRound reports whether a change starts from a detour by which its path got past an outage.
 func (c *change) hadGoneRound(e *dossier) bool {
-	return !c.old.Stop.Broken() && slices.ContainsFunc(c.v.detours[c.dest], func(was former) bool { return was.by == e && len(route.Diff(was.from, c.old)) > 0 })
+	return !c.old.Stop.Broken() && slices.ContainsFunc(c.v.detours[c.dest], func(was former) bool {
+		return was.by == e && was.left < c.key.At && len(route.Diff(was.from, c.old)) > 0
+	})
 }
 
 // drawnBy returns the latest event, if any, whose new link a change has joined.
