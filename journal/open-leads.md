@@ -48,8 +48,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - With a `hold` of 10 s, a summed alert closes early when one step is undone but leaves paths dark.
 - When the step whose alert carries a sum is mended, and the other steps still match, their rule pages again under another step's alert.
 - An outage can page twice within seconds, under its own event and under an earlier one that has some of its paths: once on a detour (FRR), and when what a repair left dark grows with the relapse.
-- On FRR, a hole on the detour of an earlier hole often gets a third event, of about 100 of its 240 paths, which begins 35 s into it and can page. It did in 6 runs of 8, on four builds. We could not repeat it in virtual time.
-  From reading: `cutBefore` keeps the second event from taking paths that the first still reports, and after 35 s the pool calls a new roll for them.
 - As a rationed refusal of silent destinations was repaired, its inferred paths became `no_answer` in 3 runs of 5, so the closed event had too few. It did not in 2 runs since silent traces of those paths were stopped.
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.
 - Where probes are scarce, a second hole on another branch of one AS can still join the first one's round in its first two minutes. Webhooks then get `updated`.

@@ -45,6 +45,5 @@ A path whose old refusal is first heard just as a reroute begins still counts as
 
 Independent models found these too late for us to trace them:
 
-- When half of a rationed outage of answering destinations was mended, the rest paged anew in 4 runs of 20. Before these rules it did in none of 20, so they may be the cause. The known issue's test shows a second event in that story, though before the repair.
 - In 6 of 18 rationed outages of 100 silent destinations, the event had only 50. Before, there was no event.
 - A loop beyond a gap settles unshown on 4 seeds of 60, as it did before.
