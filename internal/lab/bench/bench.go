@@ -210,8 +210,8 @@ func (r *run) report(ctx context.Context) {
 // conclude adds the verdict on the promises, and the reasons for which a run proves nothing.
 func (r *run) conclude(result *score.Result, v promise.Verdict, simulated sim.Status) {
 	result.LostObservations, result.OrderViolations, result.StaleAnswers = &v.Lost.Count, &v.Disordered.Count, &v.Stale.Count
-	result.ReissuedProbes, result.Checked.Acks, result.Checked.Reads = &v.Reissued, v.Acks, v.Reads
-	for _, breaches := range []promise.Breaches{v.Lost, v.Disordered, v.Stale} {
+	result.ReissuedProbes, result.Checked.Acks, result.Checked.Reads = &v.Reissued.Count, v.Acks, v.Reads
+	for _, breaches := range []promise.Breaches{v.Lost, v.Disordered, v.Stale, v.Reissued} {
 		for _, example := range breaches.Examples {
 			r.Sayf("breach: %s", example)
 		}

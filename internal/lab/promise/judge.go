@@ -45,8 +45,8 @@ func (b *Breaches) merge(o Breaches) {
 
 // Verdict is the outcome of the checks, and the numbers of acknowledgements and reads that it rests on.
 type Verdict struct {
-	Lost, Disordered, Stale Breaches
-	Reissued, Acks, Reads   int
+	Lost, Disordered, Stale, Reissued Breaches
+	Acks, Reads                       int
 }
 
 // Merge adds o to v.
@@ -54,7 +54,7 @@ func (v *Verdict) Merge(o Verdict) {
 	v.Lost.merge(o.Lost)
 	v.Disordered.merge(o.Disordered)
 	v.Stale.merge(o.Stale)
-	v.Reissued += o.Reissued
+	v.Reissued.merge(o.Reissued)
 	v.Acks += o.Acks
 	v.Reads += o.Reads
 }
@@ -102,7 +102,11 @@ func (c Clock) by(w Wall) route.Time {
 
 // Judge checks the record of the vantage point called name. Nothing may have been recorded since finals was asked for.
 func (w *Witness) Judge(name route.VP, finals map[route.Addr]*Final, clock Clock) Verdict {
-	v := Verdict{Reissued: w.reissued + w.traces.repeated()}
+	var v Verdict
+	for _, again := range w.reissued {
+		v.Reissued.add("%s: an order was started twice: %s", name, again)
+	}
+	w.traces.checkRepeats(name, &v.Reissued)
 	for _, dest := range w.Dests() {
 		c := pathCase{name: fmt.Sprintf("%s to %s", name, dest), path: w.paths[dest], Final: finals[dest], verdict: &v}
 		if c.Final == nil {

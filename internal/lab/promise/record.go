@@ -26,6 +26,9 @@ func (w Wall) Add(d time.Duration) Wall { return w + Wall(d) }
 // Sub returns w-v.
 func (w Wall) Sub(v Wall) time.Duration { return time.Duration(w - v) }
 
+// String gives the time of day, as the servers' logs do.
+func (w Wall) String() string { return time.Unix(0, int64(w)).UTC().Format("15:04:05.000") }
+
 // Span is a stretch of time.
 type Span struct{ From, To Wall }
 
@@ -63,7 +66,7 @@ type Witness struct {
 	paths    map[route.Addr]*path
 	orders   roaring64.Bitmap
 	started  map[probe.OrderID]Wall
-	reissued int
+	reissued []run
 	traces   traces
 	silences []Span
 	// clock shows how far the cluster's clock is known to have got at each moment.
@@ -92,7 +95,7 @@ func (w *Witness) Started(o probe.Order, when Wall) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.orders.CheckedAdd(uint64(o.ID)) {
-		w.reissued++
+		w.reissued = append(w.reissued, runOf(o, when))
 	} else if w.follows(o.Dest) {
 		w.started[o.ID] = when
 		w.traces.start(o, when)

@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"fmt"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
@@ -9,38 +10,45 @@ import (
 )
 
 // traces holds each path's in the order of their start. A new leader gives the same work a new id, so ids cannot show it.
-type traces map[route.Addr][]traceRun
+type traces map[route.Addr][]run
 
-// traceRun is one order. Its span has no end unless its result was acknowledged.
-type traceRun struct {
+// run is one order. Its span has no end unless its result was acknowledged.
+type run struct {
 	Span
 	id      probe.OrderID
+	kind    probe.Kind
 	purpose probe.Purpose
+}
+
+func runOf(o probe.Order, when Wall) run { return run{Span{From: when}, o.ID, o.Kind, o.Purpose} }
+
+func (r run) String() string {
+	kind := [...]string{probe.Check: "check", probe.Trace: "trace", probe.Remap: "remap"}[r.kind]
+	return fmt.Sprintf("%s %d of term %d (%s), begun at %s", kind, r.id-r.id.Term().FirstOrder(), r.id.Term(), r.purpose, r.From)
 }
 
 func (ts traces) start(o probe.Order, when Wall) {
 	if o.Kind != probe.Check {
-		ts[o.Dest] = append(ts[o.Dest], traceRun{Span{From: when}, o.ID, o.Purpose})
+		ts[o.Dest] = append(ts[o.Dest], runOf(o, when))
 	}
 }
 
 func (ts traces) end(r probe.Result, when Wall) {
-	if i := slices.IndexFunc(ts[r.Dest], func(t traceRun) bool { return t.id == r.Order }); i >= 0 && r.Trace != nil && !r.Trace.Mixed {
+	if i := slices.IndexFunc(ts[r.Dest], func(t run) bool { return t.id == r.Order }); i >= 0 && r.Trace != nil && !r.Trace.Mixed {
 		ts[r.Dest][i].To = when
 	}
 }
 
-// repeated counts the traces that a leader ordered though an earlier leader's of that path succeeded,
+// checkRepeats adds the traces that a leader ordered though an earlier leader's of that path succeeded,
 // and was either still in hand or served the same hint.
-func (ts traces) repeated() (n int) {
-	for _, runs := range ts {
+func (ts traces) checkRepeats(vp route.VP, b *Breaches) {
+	for dest, runs := range ts {
 		for i, again := range runs[1:] {
 			first := runs[i]
 			hinted := first.purpose == probe.Request && again.purpose == probe.Request && again.From.Sub(first.From) < catalog.HintLife
 			if again.id.Term() > first.id.Term() && first.To != 0 && (again.From < first.To || hinted) {
-				n++
+				b.add("%s to %s: %s, repeats %s and acknowledged at %s", vp, dest, again, first, first.To)
 			}
 		}
 	}
-	return n
 }
