@@ -12,24 +12,44 @@ func (c *Core) inHand(now route.Time) *probe.InHand {
 	for i := range c.requested.len() {
 		h.Requested = append(h.Requested, *c.requested.at(i))
 	}
-	add := func(o probe.Order) {
+	c.eachInHand(func(o *probe.Order) {
 		if h.Dests = append(h.Dests, o.Dest); o.AnswersRequest() {
 			h.Requested = append(h.Requested, probe.Requested{Order: o.ID, Dest: o.Dest})
 		}
+	})
+	return &h
+}
+
+// inherited tells the leader of a term which traces of earlier ones have yet to end. Only the prober knows how long those take.
+func (c *Core) inherited(term probe.Term) (dests []route.Addr) {
+	if c.caughtUp == term {
+		return nil
 	}
+	c.eachInHand(func(o *probe.Order) {
+		if o.Kind != probe.Check && o.ID.Term() < term {
+			dests = append(dests, o.Dest)
+		}
+	})
+	if dests == nil {
+		c.caughtUp = term
+	}
+	return dests
+}
+
+// eachInHand visits the orders that are queued or under way.
+func (c *Core) eachInHand(visit func(*probe.Order)) {
 	for _, j := range c.jobs {
-		if add(j.order); j.tracer != nil {
+		if visit(&j.order); j.tracer != nil {
 			for _, held := range c.tracing[j.order.Dest] {
-				add(held.Order)
+				visit(&held.Order)
 			}
 		}
 	}
 	for p := range c.waiting {
 		for i := range c.waiting[p].len() {
-			add(c.waiting[p].at(i).Order)
+			visit(&c.waiting[p].at(i).Order)
 		}
 	}
-	return &h
 }
 
 // noteRequested remembers the result of a request for as long as its caller may wait.

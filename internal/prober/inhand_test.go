@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
 )
 
 func TestANewLeaderHearsOfTheRequestsThatMayStillWait(t *testing.T) {
@@ -21,5 +22,29 @@ func TestANewLeaderHearsOfTheRequestsThatMayStillWait(t *testing.T) {
 	}
 	if w.run(2 * probe.RequestWait); len(w.lastRequest().InHand.Requested) != 0 {
 		t.Errorf("long after: %+v", w.lastRequest().InHand)
+	}
+}
+
+func TestANewLeaderHearsOfAnEarlierOnesTraceUntilItHasTheResult(t *testing.T) {
+	w := newWorld(t, plain)
+	w.lastID = probe.Term(1).FirstOrder()
+	w.checks(1200, probe.Reach, 3)
+	w.order(probe.Order{Kind: probe.Trace, Purpose: probe.Routes})
+	w.sync()
+	w.term, w.lastID = 2, probe.Term(2).FirstOrder()
+	w.order(probe.Order{Kind: probe.Trace, Purpose: probe.Discover})
+	w.sync()
+	for elected := w.now; w.now-elected < probe.OrderLife; w.run(probe.SyncEvery) {
+		w.sync()
+		want := []route.Addr{target}
+		if slices.ContainsFunc(w.results, func(r probe.Result) bool { return r.Trace != nil }) {
+			want = nil
+		}
+		if got := w.lastRequest().Inherited; !slices.Equal(got, want) {
+			t.Fatalf("%v after the election it names %v, want %v", w.now-elected, got, want)
+		}
+	}
+	if len(w.lastRequest().Inherited) > 0 {
+		t.Error("the trace never ended")
 	}
 }

@@ -343,6 +343,9 @@ func (*planner) Hint(route.Time, route.Time, event.Hint) {}
 // Adopt does nothing, so a new leader may probe a path again that the last one had asked for.
 func (*planner) Adopt(route.Time, *shard.VantagePoint, []route.Addr) {}
 
+// Inherit does nothing either.
+func (*planner) Inherit(*shard.VantagePoint, []route.Addr) {}
+
 func (p *planner) Why(vp *shard.VantagePoint, d routeset.Dest) []string {
 	why := []string{"The strategy is " + p.name + ", which reports a path only after a probe on that very path."}
 	if p.excluded(p.state.Table().Addr(d)) {

@@ -109,6 +109,8 @@ type SyncRequest struct {
 	WantServers bool `cbor:"47,keyasint,omitempty"`
 	// Idled is when it last became Idle, if that was lately and it has sent again. No call may have got through in between.
 	Idled route.Time `cbor:"52,keyasint,omitempty"`
+	// Inherited lists the destinations of the traces, queued or under way, that leaders before Term ordered.
+	Inherited []route.Addr `cbor:"57,keyasint,omitempty"`
 }
 
 // About is what a prober says of itself, for operators to read.

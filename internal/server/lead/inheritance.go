@@ -8,7 +8,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// inheritedFor is how long an earlier leader's request may take to end. A prober serves requests first.
+// inheritedFor is the least wait for an earlier leader's request. A prober of release 0.3.0 does not say if it takes longer.
 const inheritedFor = 4 * time.Second
 
 // inheritance is what a prober was doing for earlier leaders when this one adopted it.
@@ -27,8 +27,8 @@ func inherit(now route.Time, h *probe.InHand) inheritance {
 }
 
 // holds reports whether any order of an earlier leader for a destination may still be in hand.
-func (in *inheritance) holds(now route.Time, dest route.Addr) bool {
-	return now.Sub(in.at) < inheritedFor && slices.Contains(in.dests, dest)
+func (p *Prober) holds(now route.Time, dest route.Addr) bool {
+	return slices.Contains(p.tracing, dest) || now.Sub(p.inherited.at) < inheritedFor && slices.Contains(p.inherited.dests, dest)
 }
 
 // observe notes the results that have been stored.
@@ -62,7 +62,7 @@ func (l *Leader) inheritedProgress(now route.Time, path requestedPath, since pro
 		if r.Order < since || r.Order.Term() != since.Term() {
 			continue
 		}
-		if inherited = inherited || r.Ended != 0 || p.inherited.holds(now, path.dest); r.Ended > progress.Ended {
+		if inherited = inherited || r.Ended != 0 || p.holds(now, path.dest); r.Ended > progress.Ended {
 			progress.Ended, progress.Unsent = r.Ended, r.Unsent
 		}
 	}

@@ -120,13 +120,20 @@ func (l *Leader) pause() lease.Mono {
 // Plan gives the planner the results that have been stored, and has it make orders for the probers that asked.
 func (l *Leader) Plan(now Now) {
 	var hungry []*Prober
-	l.tray.with(func() { hungry, l.tray.hungry = l.tray.hungry, nil })
+	var tracing [][]route.Addr // taken before the results, so that no path is let go ahead of its trace's
+	l.tray.with(func() {
+		hungry, l.tray.hungry = l.tray.hungry, nil
+		for _, p := range hungry {
+			tracing = append(tracing, p.tracing)
+		}
+	})
 	l.observe(now.Time)
-	for _, p := range hungry {
+	for i, p := range hungry {
 		var w want
 		var inHand []route.Addr
 		l.tray.with(func() { w, inHand, p.inHand = *p.want, p.inHand, nil })
 		l.planning.Adopt(now.Time, w.vp, inHand)
+		l.planning.Inherit(w.vp, tracing[i])
 		orders := l.planning.Orders(now.Time, w.vp, w.budget, w.backlog)
 		for _, o := range orders {
 			l.nextOrder = max(l.nextOrder, o.ID+1)

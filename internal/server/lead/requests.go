@@ -80,7 +80,7 @@ func (l *Leader) Refresh(now route.Time, vp *shard.VantagePoint, d routeset.Dest
 	var inHand bool
 	l.tray.with(func() {
 		p := l.tray.probers[vp.Name]
-		inHand = p == nil || !p.adopted || p.inherited.holds(now, l.state.Table().Addr(d))
+		inHand = p == nil || !p.adopted || p.holds(now, l.state.Table().Addr(d))
 	})
 	if measured, _ := vp.Routes.Times(d); inHand || measured > after {
 		return Progress{Since: since}

@@ -40,6 +40,7 @@ type Planner interface {
 	Hint(now, given route.Time, h event.Hint)
 	Request(now route.Time, vp *shard.VantagePoint, d routeset.Dest)
 	Adopt(now route.Time, vp *shard.VantagePoint, inHand []route.Addr)
+	Inherit(vp *shard.VantagePoint, tracing []route.Addr)
 	Orders(now route.Time, vp *shard.VantagePoint, budget int, backlog probe.Backlog) []probe.Order
 	Decide(now route.Time) shard.Decisions
 	Report(now route.Time) *Report

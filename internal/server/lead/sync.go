@@ -27,6 +27,8 @@ type Prober struct {
 	adopted bool
 	// inherited is set once it is adopted.
 	inherited inheritance
+	// tracing is the SyncRequest.Inherited of the latest call that left no result behind.
+	tracing []route.Addr
 	// call is the holder's latest. It takes orders only from the reply to that one.
 	call uint64
 	// want and inHand wait for the planner, and orders for a reply.
@@ -200,6 +202,9 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	if !p.adopted && call.Term == l.cfg.Term && call.InHand != nil && !call.More {
 		p.adopted, p.inHand = true, call.InHand.Dests
 		p.inherited = inherit(now.Time, call.InHand)
+	}
+	if !call.More {
+		p.tracing = call.Inherited
 	}
 	r.WantInHand = !p.adopted
 	if !p.adopted || call.Epoch != epoch || policy.Paused || call.Problem != "" || call.More {
