@@ -137,7 +137,7 @@ func (l *Leader) Plan(now Now) {
 		orders := l.planning.Orders(now.Time, w.vp, w.budget, w.backlog)
 		for _, o := range orders {
 			l.nextOrder = max(l.nextOrder, o.ID+1)
-			l.planning.requests.ordered(w.vp.Name, o)
+			l.planning.requests.ordered(now.Time, w.vp.Name, o)
 		}
 		// On a busy server this is long after the call began, and orders that seem old are dropped.
 		made := max(now.Mono, l.pause())

@@ -37,7 +37,7 @@ type requestedPath struct {
 
 // request is shared by all who wait for a trace of one path.
 type request struct {
-	// asked is when the planner last was, or zero if a result has come since. polled is when anyone last asked after it.
+	// asked is when the planner or the prober last was, or zero if a result has come since. polled is when anyone last asked after it.
 	asked, polled route.Time
 	// orders are those that have had no result. latest is the result of the order Since.
 	orders []probe.OrderID
@@ -104,12 +104,13 @@ func (rs *requests) of(now route.Time, p requestedPath) *request {
 }
 
 // ordered notes an order that the planner has made.
-func (rs *requests) ordered(vp route.VP, o probe.Order) {
+func (rs *requests) ordered(now route.Time, vp route.VP, o probe.Order) {
 	const mostOrders = 8
 	if rs.next[vp] = max(rs.next[vp], o.ID+1); !o.AnswersRequest() {
 		return
 	}
 	if r := rs.byPath[requestedPath{vp, o.Dest}]; r != nil {
+		r.asked = now // it may have waited long for the planner, and its life at the prober only begins
 		r.orders = append(r.orders[max(len(r.orders)+1-mostOrders, 0):], o.ID)
 	}
 }

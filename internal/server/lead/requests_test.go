@@ -158,3 +158,17 @@ func TestARequestIsAnsweredThoughAnotherVantagePointHasHadMoreOrders(t *testing.
 		t.Errorf("after its trace it has come to %+v", c.ask(asked.Since))
 	}
 }
+
+func TestARequestThatWaitedLongForItsOrderIsNotOrderedTwice(t *testing.T) {
+	c := &tracing{cluster: newCluster(t), p: newCaller(1, "a")}
+	c.p.orders(c.cluster)
+	since := c.ask(0).Since
+	c.mono += probe.OrderLife - probe.UnplannedAfter
+	c.order()
+	if c.ask(since); slices.ContainsFunc(c.p.orders(c.cluster), probe.Order.AnswersRequest) {
+		t.Error("it was ordered again while the prober had it")
+	}
+	c.mono += probe.OrderLife
+	c.ask(since)
+	c.order()
+}
