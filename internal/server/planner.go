@@ -88,7 +88,6 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 		return nil, err
 	}
 	progress := &lead.Progress{}
-	since, summoned := oncall.WantedSince(ctx)
 	var after route.Time
 	for start := time.Now(); time.Since(start) < traceWait; {
 		res, err := s.GetRoute(ctx, &api.GetRouteRequest{VantagePoint: req.GetVantagePoint(), Destination: req.GetDestination()})
@@ -99,8 +98,8 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 			return nil, err
 		}
 		measured := wire.Time(res.GetRoute().GetMeasuredAt())
-		if summoned && s.Node().Version() >= roster.SecondVersion {
-			after = cmp.Or(after, wire.Time(res.GetAsOf()).Add(-time.Since(since)))
+		if wanted := oncall.WantedAfter(ctx, wire.Time(res.GetAsOf())); wanted != 0 && s.Node().Version() >= roster.SecondVersion {
+			after = cmp.Or(after, wanted)
 			if res.GetImported() {
 				after = max(after, measured)
 			}

@@ -33,13 +33,18 @@ const (
 	listLag = 2 * time.Second
 )
 
-type wantedSinceKey struct{}
+// wantedAfter returns the time after which any trace of a path will do, given the cluster's time now.
+type wantedAfter func(now route.Time) route.Time
 
-// WantedSince reports whether a call of Host.Trace is a Desk's. Any trace of the path since that moment answers it,
+type wantedKey struct{}
+
+// WantedAfter returns zero unless a call of Host.Trace is a Desk's. Any trace of the path after that time answers it,
 // so that a new leader, of the shard or the catalog, repeats none.
-func WantedSince(ctx context.Context) (time.Time, bool) {
-	since, ok := ctx.Value(wantedSinceKey{}).(time.Time)
-	return since, ok
+func WantedAfter(ctx context.Context, now route.Time) route.Time {
+	if after, ok := ctx.Value(wantedKey{}).(wantedAfter); ok {
+		return after(now)
+	}
+	return 0
 }
 
 // summons holds the paths that are to be traced, by vantage point and by who asked.
@@ -52,10 +57,17 @@ type summons struct {
 type summoned struct {
 	dests  []string
 	listed time.Time
+	after  wantedAfter
 }
 
-// call replaces an asker's lists at the paths' vantage points. Their order is mixed, so that the first few speak for the rest.
+// call asks for traces that are newer than the list itself.
 func (s *summons) call(asker string, paths []*api.Path, most int) {
+	listed := time.Now()
+	s.callAfter(asker, paths, most, func(now route.Time) route.Time { return now.Add(-time.Since(listed) - listLag) })
+}
+
+// callAfter replaces an asker's lists at the paths' vantage points. Their order is mixed, so that the first few speak for the rest.
+func (s *summons) callAfter(asker string, paths []*api.Path, most int, after wantedAfter) {
 	byVP := map[string][]string{}
 	for _, p := range paths {
 		byVP[p.GetVantagePoint()] = append(byVP[p.GetVantagePoint()], p.GetDestination())
@@ -73,7 +85,7 @@ func (s *summons) call(asker string, paths []*api.Path, most int) {
 		if s.lists[vp] == nil {
 			s.lists[vp] = map[string]*summoned{}
 		}
-		s.lists[vp][asker] = &summoned{slices.Clone(dests[:min(len(dests), most)]), time.Now()}
+		s.lists[vp][asker] = &summoned{slices.Clone(dests[:min(len(dests), most)]), time.Now(), after}
 		s.mu.Unlock()
 	}
 }
@@ -91,7 +103,7 @@ func (s *summons) unserved() (vps []string) {
 }
 
 // next takes up to so many paths from the shortest list, so that one customer's few do not wait for a whole event's.
-func (s *summons) next(vp string, most int) (dests []string, listed time.Time) {
+func (s *summons) next(vp string, most int) (dests []string, after wantedAfter) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.lists[vp], func(_ string, l *summoned) bool { return len(l.dests) == 0 || time.Since(l.listed) > summonsLife })
@@ -99,14 +111,14 @@ func (s *summons) next(vp string, most int) (dests []string, listed time.Time) {
 	if len(lists) == 0 {
 		delete(s.lists, vp)
 		delete(s.serving, vp)
-		return nil, listed
+		return nil, nil
 	}
 	shortest := slices.MinFunc(lists, func(a, b *summoned) int { return len(a.dests) - len(b.dests) })
 	dests = slices.Clone(shortest.dests[:min(len(shortest.dests), most)])
 	for _, l := range lists {
 		l.dests = slices.DeleteFunc(l.dests, func(other string) bool { return slices.Contains(dests, other) })
 	}
-	return dests, shortest.listed
+	return dests, shortest.after
 }
 
 // serve traces a vantage point's paths a few at a time, and rests as long as those took. That leaves at least half of any budget to the planner.
@@ -114,8 +126,8 @@ func (d *Desk) serve(ctx context.Context, vp string) {
 	for more := true; more && ctx.Err() == nil; {
 		began := time.Now()
 		var traces sync.WaitGroup
-		dests, listed := d.summons.next(vp, tracesAtOnce)
-		wanting := context.WithValue(ctx, wantedSinceKey{}, listed.Add(-listLag))
+		dests, after := d.summons.next(vp, tracesAtOnce)
+		wanting := context.WithValue(ctx, wantedKey{}, after)
 		for _, dest := range dests {
 			traces.Go(func() {
 				_, _ = d.host.Trace(wanting, &api.TraceRequest{VantagePoint: vp, Destination: dest}) // one that fails is called again
@@ -164,7 +176,9 @@ func (q *inquirer) step(ctx context.Context) error {
 		if len(paths) > mostSummoned { // too many to trace them all
 			paths = slices.DeleteFunc(paths, func(p *api.Path) bool { return found[p] == presumed })
 		}
-		if q.summons.call(asker, paths, mostSummoned); len(paths) == 0 {
+		// In a failover a trace is stored long after it was made, so the list may name paths that have had theirs.
+		undo := undoneAt(e)
+		if q.summons.callAfter(asker, paths, mostSummoned, func(route.Time) route.Time { return undo }); len(paths) == 0 {
 			q.asked[asker] = now.Add(inquestFor)
 		}
 	}
