@@ -1,0 +1,25 @@
+# A new leader traced paths that the last one had ordered
+
+**Found by.** `changewatch bench scenarios/failover.yaml`, with [2 to 13 `reissued_probes`](../cost-of-the-fixes.md) in every run.
+
+**How it showed.** Only as that count. `bench` now describes each repeat. [A small scenario](traces-repeated-across-failovers.yaml), with 15 kills in 150 s, shows them too.
+
+**First cause.** A new leader kept off the paths in a prober's hand for 2 s, and off its requests for 4 s. An order may wait 6 s there before it begins.
+The second trace was held back until the first ended, and began at once. Traces that were queued before the prober's first call ignored the hold altogether.
+
+**Fix.** In every call, a prober names the traces of earlier terms that it has yet to finish. Their paths are busy until a call leaves them out, with no timer.
+The one place that makes orders gives no trace of such a path. An operator's request waits, and any other task is told that its order was lost.
+The timers remain for checks, and for probers of 0.3.0, which can still be given a repeat.
+
+**Second cause.** After an undo, a sample of the event's paths is listed every 10 s, and those with no trace since are asked for. Only a trace from the 2 s before the list, or later, answered.
+In a failover a result waits in the spool, and reading the list is slow. So a path was listed though it had been traced, and that trace was then too old to count.
+
+**Fix.** Any trace since the undo answers. The other lists of alerts and windows still go by the 2 s. `bench` made none of those in the logged runs.
+
+**A third, with no failover.** A request was ordered again 6 s after it was made, even if it had waited 5 s of those for the planner. The 6 s now count from the order.
+
+**Tests.** `TestAPathIsNotTracedWhileAnEarlierLeadersTraceLasts`, `TestATraceThatWasQueuedBeforeItsProberCalledRepeatsNoneInHand`, `TestANewLeaderHearsOfAnEarlierOnesTraceUntilItHasTheResult`,
+`TestAnyTraceSinceAnUndoAnswersForItsPath` and `TestARequestThatWaitedLongForItsOrderIsNotOrderedTwice`. What `bench` counts is unchanged.
+
+**Cost.** One field in the prober's call, which older servers ignore. It is empty, and the queues are not gone through, except for some seconds after an election.
+An operator's trace of such a path waits for the earlier one, which may be queued for 6 s.
