@@ -45,8 +45,6 @@ Faults that independent models saw while testing format 3, and that have neither
   With stalls of 0.35 s first, writes took up to 1.2 s in 5 runs of 6, all within the first 5 s. Without them, none did in 9 runs. One write failed, at the first stop, as one that may or may not be stored.
 
 **Outages and their reports**
-- With a `hold` of 10 s, a summed alert closes early when one step is undone but leaves paths dark.
-- When the step whose alert carries a sum is mended, and the other steps still match, their rule pages again under another step's alert.
 - An outage can page twice within seconds, under its own event and under an earlier one that has some of its paths: once on a detour (FRR), and when what a repair left dark grows with the relapse.
 - As a rationed refusal of silent destinations was repaired, its inferred paths became `no_answer` in 3 runs of 5, so the closed event had too few. It did not in 2 runs since silent traces of those paths were stopped.
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.
@@ -62,5 +60,4 @@ Faults that independent models saw while testing format 3, and that have neither
 - A sync takes a route with no AS path for the operator's own. `fe80::1` on two routers costs a whole inventory, with a clear message.
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
 - `events` and `report` choose the target that stands in for an address by what is tracked now.
-- After a restore or an outage of over 30 minutes, a failure that was open closes its alert as "has lasted 30 minutes, and goes on" before any probe, though it may be long mended. The event itself is then undone.
 - A failure that one prober alone sees [settles unseen](bugs/unwatched-day-settles-failure.md) if that prober is away for over two days while others probe. If it was mended meanwhile, the healthy route then pages as an event.

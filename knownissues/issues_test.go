@@ -43,7 +43,7 @@ var issues = map[string]show{
 	"silent-customer-refused":   goTest("internal/plan", "TestARouterThatHasAlwaysRefusedOthersBeginsToRefuseSilentDestinations"),
 	"silent-customer-dropped":   goTest("internal/plan", "TestABlackHoleOfSilentDestinationsWhoseRoutersAnswerOthersIsAnEvent"),
 	"last-router-rations":       goTest("internal/plan", "TestALastRouterWhoseRationOneShardUsesUpIsNoEvent"),
-	"refused-steps-never-page":  goTest("internal/alert/oncall", "TestAnOutageThatIsRefusedInStepsTooSmallForARulePages"),
+	"slight-steps-never-page":   goTest("internal/alert/oncall", "TestAStepOfUnderASixteenthOfARuleCompletesItsSum"),
 	"paged-on-inference":        goTest("internal/alert/oncall", "TestPathsThatAreOnlyInferredFromAFewDarkOnesDoNotPage"),
 	"faster-called-slower":      goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":  goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),

@@ -117,6 +117,8 @@ type Sight struct {
 	Shards []int
 	// LostAndAway says that a shard has lost some of its paths, and nothing shows that they are back.
 	LostAndAway bool
+	// Unwatched is set if it has lasted by the clock, but none of its vantage points has had time to see whether it does.
+	Unwatched bool
 	// CutOff is set if the event is over, but has left so many paths unreachable that a rule on those matches still.
 	CutOff uint32
 	// Holding has that count for each such rule.
@@ -248,6 +250,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 		}
 	}
 	parts := s.firingParts(a)
+	carries := func(rule string) bool { return !fireUnder(parts, rule) && s.carries(cfg, look, a, rule) }
 	if !look.Upgrading {
 		if e.GetClosedAt() == nil {
 			a.PagedElsewhere = sight.PagedElsewhere
@@ -260,11 +263,11 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 		}
 	}
 	if sight.Description != nil {
-		for _, name := range a.endRules(cfg, look, sight, func(rule string) bool { return blind || fireUnder(parts, rule) }) {
+		for _, name := range a.endRules(cfg, look, sight, func(rule string) bool { return blind || fireUnder(parts, rule) || carries(rule) }) {
 			behind = including(behind, name)
 		}
 	}
-	over := Lasted(e, now) && !a.justSilent(look) && (!again || a.held(cfg, look, a.Ended)) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
+	over := Lasted(e, now) && !sight.Unwatched && !a.justSilent(look) && (!again || a.held(cfg, look, a.Ended)) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
 	if over && sight.CutOff > 0 { // only those hold it, so the whole fault would be news again
 		a.Told.Unreachable = min(a.Told.Unreachable, sight.CutOff)
 		if !look.Upgrading && !Lasted(e, now) {
@@ -272,7 +275,7 @@ func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 		}
 	}
 	switch {
-	case (over || a.relieved()) && !blind && sight.CutOff == 0:
+	case (over || a.relieved()) && !blind && sight.CutOff == 0 && !slices.ContainsFunc(a.Rules, carries):
 		if len(parts) > 0 {
 			defer s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, a.To)
 			a = a.handOver(parts, now)

@@ -10,7 +10,7 @@ func TestAnEventWhoseOutagePagedUnderAnEarlierOneSpeaksForItsPathsToALater(t *te
 	second := &api.Event{Id: 2, Round: 1, Status: api.EventStatus_EVENT_STATUS_OPEN}
 	sight := &Sight{
 		Event: second, Description: &api.Description{Event: second}, Rules: []string{"rerouted"},
-		PagedElsewhere: []string{"unreachable"}, Breaks: Breaks{{"192.0.2.1", "192.0.2.2"}: 200},
+		PagedElsewhere: []string{"unreachable"}, Breaks: Breaks{{After: "192.0.2.1", Lost: "192.0.2.2"}: 200},
 	}
 	s := &State{}
 	s.Advance(Config{}, &Look{At: 1000, Events: []*Sight{sight}})

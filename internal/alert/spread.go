@@ -12,12 +12,27 @@ import (
 // The later event's alert runs its course unheard of, as part of the first: it holds that open, and its news goes out as that one's.
 // journal/bugs/spreading-outage-pages-again.md has the reasons.
 
-// Break is where paths vanish: the last hop that answers, and the first that is lost. It is zero for those that are refused or loop:
-// any router that lacks a route refuses, so that says nothing of where the fault is.
-type Break struct{ After, Lost string }
+// Break is where paths vanish: the last hop that answers, and the first that is lost.
+type Break struct {
+	After, Lost string
+	// Refused says that they are refused there, or loop. Any router that lacks a route refuses, so that says nothing of where the fault is.
+	Refused bool
+}
 
 // Breaks counts an event's paths that are cut off.
 type Breaks map[Break]float64
+
+// Silent returns them with no place for those that are refused.
+func (b Breaks) Silent() Breaks {
+	silent := Breaks{}
+	for at, n := range b {
+		if at.Refused {
+			at = Break{}
+		}
+		silent[at] += n
+	}
+	return silent
+}
 
 func (b Breaks) count(at func(Break) bool) (paths float64) {
 	for place, n := range b {
@@ -59,7 +74,7 @@ func (s *State) spreadTo(look *Look, sight *Sight) *Spread {
 		}
 		spread := &Spread{a.ID, sight.Breaks.hops()}
 		for at := range sight.Breaks {
-			if sight.Breaks.share(func(x Break) bool { return x.Lost == at.Lost }) >= 1.0/8 {
+			if !at.Refused && sight.Breaks.share(func(x Break) bool { return x.Lost == at.Lost }) >= 1.0/8 {
 				spread.Hops = including(spread.Hops, at.Lost)
 			}
 		}
@@ -74,8 +89,8 @@ func (s *State) spreadTo(look *Look, sight *Sight) *Spread {
 // explains reports whether most of a later event's paths vanish on the same links as the alert's own, or at a router that now passes nothing.
 // Otherwise they may be dropped by another of that router's neighbours, and in doubt they page.
 func (a *Alert) explains(own, later *Sight) bool {
-	return later.Breaks.share(func(at Break) bool {
-		there := func(x Break) bool { return x.After == at.After }
+	return later.Breaks.Silent().share(func(at Break) bool {
+		there := func(x Break) bool { return x.After == at.After && !x.Refused }
 		earlier, crossing := own.Breaks.count(there), float64(later.Crossing[at.After])
 		// A new hole before an old one takes that one's paths too, so where they vanish now is not enough.
 		return slices.Contains(a.Breaks, at.After) && earlier > 0 && (own.Breaks[at] > 0 || crossing > 0 && earlier+later.Breaks.count(there) >= 0.9*crossing)
@@ -114,7 +129,11 @@ func (s *State) firingParts(a *Alert) []*Alert {
 }
 
 func fireUnder(alerts []*Alert, rule string) bool {
-	return slices.ContainsFunc(alerts, func(a *Alert) bool { return slices.Contains(a.Rules, rule) && a.Postings[rule].Ended == 0 })
+	return slices.ContainsFunc(alerts, func(a *Alert) bool { return a.firesUnder(rule) })
+}
+
+func (a *Alert) firesUnder(rule string) bool {
+	return slices.Contains(a.Rules, rule) && a.Postings[rule].Ended == 0
 }
 
 // handOver has an alert whose own event is over trade events with a part, which it returns to be closed.
@@ -171,6 +190,9 @@ func (s *State) detach(look *Look, a *Alert, sight *Sight, rules []string) {
 	}
 	// Paths that come to the router by another port still lose the same hop.
 	asBefore := func(at Break) bool {
+		if at.Refused {
+			return (len(a.Summed) > 0 || len(sight.Steps) > 0) && slices.Contains(a.Spread.Hops, at.After)
+		}
 		return slices.Contains(a.Spread.Hops, at.After) || slices.Contains(a.Spread.Hops, at.Lost)
 	}
 	if whole == nil || slices.ContainsFunc(rules, untold) || len(sight.Breaks) > 0 && sight.Breaks.share(asBefore) <= 0.5 {
@@ -188,6 +210,7 @@ func (s *State) addParts(m *api.Alert, a *Alert) {
 	parts := slices.DeleteFunc(slices.Clone(s.Alerts), func(part *Alert) bool {
 		return !a.includes(part) || part.Description.Is.GetEvent().GetMergedInto() != 0
 	})
+	parts = append(parts, s.carried(a)...)
 	for i, part := range parts {
 		if m.Details += "\nAlso part of this outage: " + part.summary(); i >= len(parts)-most {
 			m.Summary += ". Also part of this outage: " + part.summary()

@@ -64,13 +64,59 @@ func (s *State) Summed(id uint64, rule string) bool {
 	return a != nil && a.Closed == 0 && slices.Contains(a.Summed, rule)
 }
 
+// Stepping reports whether an event's alert fires under a rule, or has a part in a sum that another's tells of.
+func (s *State) Stepping(id uint64, rule string) bool {
+	a := s.following(id)
+	return a != nil && a.Closed == 0 && (a.firesUnder(rule) || a.carriedUnder(rule))
+}
+
+func (a *Alert) carriedUnder(rule string) bool {
+	return a.Closed == 0 && a.Spread == nil && slices.Contains(a.Summed, rule) && !slices.Contains(a.Rules, rule)
+}
+
+// carrier returns the alert that tells of the sum of some steps, which break after some hops, or nil. Its own step may be mended.
+func (s *State) carrier(rule string, steps []uint64, hops []string) (found *Alert) {
+	for _, a := range s.Alerts {
+		switch {
+		case a.Closed != 0 || a.Spread != nil || !a.firesUnder(rule):
+		case slices.Contains(steps, a.Event):
+			return a
+		case slices.Contains(a.Summed, rule) && slices.ContainsFunc(hops, func(hop string) bool { return slices.Contains(a.Breaks, hop) }):
+			found = a
+		}
+	}
+	return found
+}
+
+// carries reports whether an alert tells of a rule's sum for other events' alerts, and that has not been too small for the hold.
+func (s *State) carries(cfg Config, look *Look, a *Alert, rule string) bool {
+	return slices.Contains(a.Summed, rule) && slices.ContainsFunc(look.Events, func(sight *Sight) bool {
+		step := s.following(sight.Event.GetId())
+		if step == nil || !step.carriedUnder(rule) || s.carrier(rule, sight.Steps[rule], step.Breaks) != a {
+			return false
+		}
+		since, calm := sight.Calm[rule]
+		return len(sight.Steps[rule]) > 0 || calm && !a.held(cfg, look, since)
+	})
+}
+
+// carried returns the alerts of the other steps of the sums that one tells of.
+func (s *State) carried(a *Alert) []*Alert {
+	return slices.DeleteFunc(slices.Clone(s.Alerts), func(step *Alert) bool {
+		return !slices.ContainsFunc(a.Summed, func(rule string) bool { return step.carriedUnder(rule) && s.carrier(rule, nil, step.Breaks) == a })
+	})
+}
+
+// CarriesSum reports whether an event's alert has any of those.
+func (s *State) CarriesSum(id uint64) bool {
+	a := s.following(id)
+	return a != nil && len(s.carried(a)) > 0
+}
+
 // untoldSums leaves out the rules whose sum another event's alert has told of, if this one is heard by itself.
 func (s *State) untoldSums(a *Alert, sight *Sight, rules []string) []string {
 	untold := slices.DeleteFunc(slices.Clone(rules), func(rule string) bool {
-		return a.Spread == nil && !fireUnder([]*Alert{a}, rule) && slices.ContainsFunc(sight.Steps[rule], func(id uint64) bool {
-			other := s.following(id)
-			return other != nil && other.Closed == 0 && other.Spread == nil && fireUnder([]*Alert{other}, rule)
-		})
+		return a.Spread == nil && !a.firesUnder(rule) && len(sight.Steps[rule]) > 0 && s.carrier(rule, sight.Steps[rule], sight.Breaks.hops()) != nil
 	})
 	if len(untold)+len(a.Rules) == 0 { // no alert is without a rule
 		return rules

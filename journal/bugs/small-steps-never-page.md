@@ -16,4 +16,6 @@
 
 **Cost.** Every 10 s, for each rule, up to 64 small events are asked for one path that is cut off, and those that have one are sampled. Nothing is read unless two of them have enough paths together.
 
-**What the first fix got wrong.** An independent model found that a step which a window allowed was summed, that an event which had matched alone and shrunk was not, and that steps with alerts of their own each paged for the sum. All three have tests. What an undone step leaves dark is summed only once it is an event again, which takes longer than a hold of 10 s and less than the default.
+**What the first fix got wrong.** An independent model found that a step which a window allowed was summed, that an event which had matched alone and shrunk was not, and that steps with alerts of their own each paged for the sum. All three have tests.
+
+**Afterwards.** [Refusals](refused-steps-never-page.md) came to be summed, and so did [what an undone step leaves dark](undone-step-closes-sum.md).

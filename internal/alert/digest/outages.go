@@ -79,18 +79,33 @@ func (s Sample) AtMost() (_ Sample, healed bool) {
 	return s, healed
 }
 
-// EachBreak visits the unreachable ones of so many paths, with the hops between which they vanish. Those are silent for any other end.
-func (s Sample) EachBreak(paths uint32, visit func(vp route.VP, after, lost route.Addr, paths float64)) {
+// EachBreak visits the unreachable ones of so many paths, with the hops between which they vanish. One that is refused or loops loses none.
+func (s Sample) EachBreak(paths uint32, visit func(vp route.VP, after, lost route.Addr, refused bool, paths float64)) {
 	share := s.shares(paths)
 	for i, m := range s {
 		switch r := cmp.Or(m.cut, &m.new.Route); {
 		case !s.IsCutOff(i) || m.cut == nil && !m.broken():
 		case r.Stop == route.Dark && m.astray: // on another way, it lacks hops before the break too
-			visit(m.vp, r.Last(), m.lostHop, share(&s[i]))
+			visit(m.vp, r.Last(), m.lostHop, false, share(&s[i]))
 		case r.Stop == route.Dark && r.Last().Answers():
-			visit(m.vp, r.Last(), firstLost(m.usual, *r), share(&s[i]))
+			visit(m.vp, r.Last(), firstLost(m.usual, *r), false, share(&s[i]))
+		case r.Stop == route.Unreachable, r.Stop == route.Loop:
+			visit(m.vp, turnedAt(*r), route.Silent, true, share(&s[i]))
 		default:
-			visit(m.vp, route.Silent, route.Silent, share(&s[i]))
+			visit(m.vp, route.Silent, route.Silent, false, share(&s[i]))
 		}
 	}
+}
+
+// turnedAt returns a route's last hop or, since a trace may end anywhere in a loop, the lowest of that.
+func turnedAt(r route.Route) route.Addr {
+	at := r.Last()
+	if r.Stop == route.Loop && at.Answers() {
+		for _, hop := range r.Hops[slices.Index(r.Hops, at):] {
+			if hop.Answers() && hop.Compare(at) < 0 {
+				at = hop
+			}
+		}
+	}
+	return at
 }

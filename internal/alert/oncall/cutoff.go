@@ -49,7 +49,7 @@ func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 		}
 	}
 	for _, rule := range onOutages { // one customer's paths hold no other's rule
-		if at := undoneAt(s.Event); at != 0 && s.CutOff > 0 && s.Holding[rule.Name] == 0 {
+		if at := undoneAt(s.Event); at != 0 && (s.CutOff > 0 || l.state.CarriesSum(s.Event.GetId())) && s.Holding[rule.Name] == 0 {
 			s.Calm[rule.Name] = at
 		}
 	}
@@ -112,12 +112,7 @@ func (l *looking) outlast(w *api.Window, rule alert.Rule) error {
 
 // stillMatches returns how many paths a round has left unreachable, if they match a rule, or else zero.
 func (l *looking) stillMatches(rule alert.Rule, round *api.Event) (uint32, error) {
-	x, err := remember(l, about(round, leftCutOff, rule.Name), describeEvery, func() (alert.Extent, error) {
-		return l.stillUnreachable(l.ctx, round, rule.Filter())
-	})
-	if err == nil && x.Unreachable > 0 {
-		x.Tracked, err = l.tracked(rule)
-	}
+	x, err := l.stillCutOff(rule, round)
 	if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // the round or the vantage point may be gone
 		return 0, err
 	}
@@ -125,6 +120,16 @@ func (l *looking) stillMatches(rule alert.Rule, round *api.Event) (uint32, error
 		return 0, nil
 	}
 	return x.Unreachable, nil
+}
+
+func (l *looking) stillCutOff(rule alert.Rule, round *api.Event) (alert.Extent, error) {
+	x, err := remember(l, about(round, leftCutOff, rule.Name), describeEvery, func() (alert.Extent, error) {
+		return l.stillUnreachable(l.ctx, round, rule.Filter())
+	})
+	if err == nil && x.Unreachable > 0 {
+		x.Tracked, err = l.tracked(rule)
+	}
+	return x, err
 }
 
 // stillUnreachable measures a round with the routes that its paths have now, and has those traced that it is not sure of.

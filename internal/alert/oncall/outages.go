@@ -108,7 +108,7 @@ func (l *looking) noteCalm(rule alert.Rule, e *api.Event) {
 // breaksOf takes a private address for another router at each vantage point, unless the inventory lists it.
 func (d *Desk) breaksOf(sample digest.Sample, paths uint32) alert.Breaks {
 	breaks, inv := alert.Breaks{}, d.annotator().inventory
-	sample.EachBreak(paths, func(vp route.VP, after, lost route.Addr, n float64) {
+	sample.EachBreak(paths, func(vp route.VP, after, lost route.Addr, refused bool, n float64) {
 		name := func(hop route.Addr) string {
 			switch {
 			case !hop.Answers():
@@ -118,7 +118,7 @@ func (d *Desk) breaksOf(sample digest.Sample, paths uint32) alert.Breaks {
 			}
 			return hop.String()
 		}
-		breaks[alert.Break{After: name(after), Lost: name(lost)}] += n
+		breaks[alert.Break{After: name(after), Lost: name(lost), Refused: refused}] += n
 	})
 	return breaks
 }
@@ -134,7 +134,7 @@ func (l *looking) noteOutage(rule alert.Rule, e *api.Event, h harm) (err error) 
 	beside := l.state.BreaksBeside(e.GetId())
 	for at, n := range h.breaks {
 		s.Breaks[at] = max(s.Breaks[at], n)
-		if hop, bad := route.ParseAddr(at.After); bad != nil || hop.Local() || !slices.Contains(beside, at.After) {
+		if hop, bad := route.ParseAddr(at.After); bad != nil || at.Refused || hop.Local() || !slices.Contains(beside, at.After) {
 			continue
 		}
 		s.Crossing[at.After], err = remember(l, question{topic: pathsThroughHop, told: at.After}, recountEvery, func() (uint32, error) {

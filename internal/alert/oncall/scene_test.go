@@ -41,6 +41,9 @@ type stage struct {
 	// earlier is found only by its id.
 	earlier      *api.Event
 	earlierPaths []*api.Path
+	// So is first, which came before it.
+	first      *api.Event
+	firstPaths []*api.Path
 	// Each vantage point has a shard to itself. Reading a silent one fails, unless it is omitted.
 	silent    []int
 	upgrading bool
@@ -170,6 +173,8 @@ func (s *scene) Commit(_ context.Context, e *catalog.Entry) (*catalog.Outcome, e
 func (s *scene) byID(id uint64) (*api.Event, []*api.Path) {
 	if s.earlier != nil && id == s.earlier.GetId() {
 		return s.earlier, s.earlierPaths
+	} else if s.first != nil && id == s.first.GetId() {
+		return s.first, s.firstPaths
 	}
 	return s.event, s.paths
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 )
@@ -16,8 +18,12 @@ func (l *looking) sumSteps(rule alert.Rule, small []*api.Event, tracked uint32) 
 	if rule.MinUnreachable == 0 || l.look.Upgrading {
 		return nil
 	}
+	left, err := l.leftovers(rule)
+	if err != nil {
+		return err
+	}
 	var steps []alert.Step
-	for _, e := range l.mayBeSteps(rule, small, tracked) {
+	for _, e := range l.mayBeSteps(rule, small, left, tracked) {
 		step, err := l.stepOf(rule, e)
 		if err := l.setAside(e.GetId(), err); err != nil {
 			return err
@@ -26,9 +32,18 @@ func (l *looking) sumSteps(rule alert.Rule, small []*api.Event, tracked uint32) 
 			steps = append(steps, step)
 		}
 	}
-	together := rule.Together(steps)
+	// What an undone step seems to have left may only await its traces. So that can hold an alert, and raises none.
+	raising, holding := rule.Together(steps), rule.Together(slices.Concat(steps, left))
+	for _, step := range left {
+		if ids := holding[step.Event.GetId()]; len(ids) > 1 {
+			l.sight(step.Event).Steps[rule.Name] = ids
+		}
+	}
 	for _, step := range steps {
-		e := step.Event
+		e, together := step.Event, raising
+		if l.state.Stepping(e.GetId(), rule.Name) {
+			together = holding
+		}
 		if len(together[e.GetId()]) == 0 {
 			continue
 		}
@@ -49,10 +64,42 @@ func (l *looking) sumSteps(rule alert.Rule, small []*api.Event, tracked uint32) 
 	return nil
 }
 
+// leftovers measures what the closed rounds of a rule's alerts have left cut off.
+func (l *looking) leftovers(rule alert.Rule) (steps []alert.Step, _ error) {
+	for _, a := range l.state.Alerts {
+		e := l.followedEvents[a.Event]
+		if a.Closed != 0 || e.GetClosedAt() == nil || !l.state.Stepping(a.Event, rule.Name) {
+			continue
+		}
+		step, err := l.leftover(rule, e)
+		if err := l.setAside(a.Event, err); err != nil {
+			return nil, err
+		}
+		if err == nil && step.Unreachable > 0 {
+			steps = append(steps, step)
+		}
+	}
+	return steps, nil
+}
+
+func (l *looking) leftover(rule alert.Rule, e *api.Event) (step alert.Step, err error) {
+	if step.Extent, err = l.stillCutOff(rule, e); err != nil || step.Unreachable == 0 {
+		return step, err
+	}
+	its := proto.CloneOf(e)
+	its.Tally = &api.Tally{Reported: step.Paths}
+	h, err := l.harm(rule, its, step.Extent)
+	step.Event, step.Breaks = e, h.breaks
+	return step, err
+}
+
 // mayBeSteps returns the open events that have been steps, and the others if they have moved enough paths between them.
-func (l *looking) mayBeSteps(rule alert.Rule, small []*api.Event, tracked uint32) (events []*api.Event) {
+func (l *looking) mayBeSteps(rule alert.Rule, small []*api.Event, left []alert.Step, tracked uint32) (events []*api.Event) {
 	var others []*api.Event
 	var paths uint32
+	for _, step := range left {
+		paths += step.Paths
+	}
 	for _, e := range small {
 		switch n := e.GetTally().GetReported(); {
 		case e.GetClosedAt() != nil, l.state.ExcusesOutage(e, l.now):
@@ -62,7 +109,7 @@ func (l *looking) mayBeSteps(rule alert.Rule, small []*api.Event, tracked uint32
 			others, paths = append(others, e), paths+n
 		}
 	}
-	if len(events)+len(others) < 2 || paths < rule.Least(tracked) {
+	if len(events)+len(others)+len(left) < 2 || paths < rule.Least(tracked) {
 		return events
 	}
 	slices.SortStableFunc(others, func(a, b *api.Event) int { return cmp.Compare(b.GetTally().GetReported(), a.GetTally().GetReported()) })
@@ -90,5 +137,8 @@ func (l *looking) stepOf(rule alert.Rule, e *api.Event) (step alert.Step, err er
 	}
 	h, err := l.harm(rule, e, x)
 	x.Unreachable, x.UnreachableWeight = h.untold.Unreachable, h.untold.UnreachableWeight
+	if alert.Lasted(e, l.now) && !l.state.Stepping(e.GetId(), rule.Name) {
+		h.breaks = h.breaks.Silent() // one router refuses every withdrawn prefix, and a day's would add up
+	}
 	return alert.Step{Event: e, Extent: x, Breaks: h.breaks}, err
 }

@@ -7,16 +7,13 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
 )
 
-func TestAnOutageThatIsRefusedInStepsTooSmallForARulePages(t *testing.T) {
-	s := newScene(t, fifteen)
-	s.watcher.host = twoEvents{scene: s}
-	for range 2 {
-		s.drop(2, 3)
-		s.paths[0].NewRoute.Stop = api.Stop_STOP_UNREACHABLE // they share it
-		s.run(time.Minute)
-	}
+func TestAStepOfUnderASixteenthOfARuleCompletesItsSum(t *testing.T) {
+	s := secondHole(t, 2, alert.Rule{Name: "large", MinUnreachable: 176})
+	s.move("ams", 160, s.paths[0].GetOldRoute(), s.paths[0].GetNewRoute())
+	s.run(time.Minute)
 	s.expect("opened")
 }
 

@@ -92,6 +92,7 @@ const (
 	pathsThroughHop
 	anyCutShort
 	callsOfProbers
+	lapsesOfProbers
 )
 
 type answer struct {
@@ -103,13 +104,14 @@ type answer struct {
 type looking struct {
 	// Desk reads the shards that answer.
 	*Desk
-	known, asked map[question]answer
-	ctx          context.Context
-	cfg          *setup
-	state        *alert.State
-	now, since   route.Time
-	look         *alert.Look
-	sights       map[uint64]*alert.Sight
+	known, asked   map[question]answer
+	ctx            context.Context
+	cfg            *setup
+	state          *alert.State
+	now, since     route.Time
+	look           *alert.Look
+	sights         map[uint64]*alert.Sight
+	followedEvents map[uint64]*api.Event
 	// unread are the events that could not be read, with why.
 	unread map[uint64]error
 }
@@ -153,7 +155,7 @@ func (w *watcher) step(ctx context.Context) error {
 	if w.asked = l.asked; len(silent) > 0 {
 		l.since = state.Since(now)
 	}
-	for _, part := range []func() error{l.matching, l.followed, l.planned, l.outlasting, l.describe} {
+	for _, part := range []func() error{l.readFollowed, l.matching, l.followed, l.planned, l.outlasting, l.describe} {
 		if err := part(); err != nil {
 			return err
 		}
@@ -344,8 +346,9 @@ func (l *looking) weight(rule alert.Rule, e *api.Event) (float64, error) {
 	})
 }
 
-// followed adds the events of the alerts that fire.
-func (l *looking) followed() error {
+// readFollowed reads the events of the alerts that fire.
+func (l *looking) readFollowed() error {
+	l.followedEvents = map[uint64]*api.Event{}
 	for _, a := range l.state.Alerts {
 		if a.Closed != 0 || !a.HasEvent() {
 			continue
@@ -357,9 +360,17 @@ func (l *looking) followed() error {
 		if err != nil {
 			continue
 		}
-		if l.sight(res.GetEvent()); res.GetEvent().GetId() != a.Event {
+		if l.followedEvents[res.GetEvent().GetId()] = res.GetEvent(); res.GetEvent().GetId() != a.Event {
 			l.look.Merged[a.Event] = res.GetEvent().GetId()
 		}
+	}
+	return nil
+}
+
+// followed adds those of them that no rule has matched.
+func (l *looking) followed() error {
+	for _, e := range l.followedEvents {
+		l.sight(e)
 	}
 	return nil
 }
@@ -431,6 +442,9 @@ func (l *looking) sumUp(s *alert.Sight, rules []string) error {
 		return err
 	}
 	if s.LostAndAway, err = l.lostAndAway(e, rules); err != nil {
+		return err
+	}
+	if s.Unwatched, err = l.unwatched(e, names); err != nil {
 		return err
 	}
 	for _, vp := range names {
