@@ -16,6 +16,7 @@ Others speak only for paths that were unwatched from before the window, and only
 **What failed.** At first no path that had been away all along could vouch. After a pause over a whole window, one dead prober then held it for good.
 
 **Tests.** `query/unseen_test.go`, from `TestUnwatchedWorkThatIsFoundLateGivesNoAllClear` on.
+On the running programs, with 50 paths left away, the excluded and the dead prober's cases gave an all-clear before. Now they count 50, or none after a repair.
 
 **Cost.** From 32 to 256 traces for each vantage point that missed a window's end. A standing exclusion adds a count for each vantage point and place to a window's reckoning. No probe's or result's path is touched.
 
