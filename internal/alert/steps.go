@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 // mostSteps keeps everyday small outages from adding up to a page. journal/bugs/small-steps-never-page.md has the reasons.
@@ -96,6 +97,9 @@ func (s *State) carries(cfg Config, look *Look, a *Alert, rule string) bool {
 			return false
 		}
 		since, calm := sight.Calm[rule]
+		if sight.Event.GetClosedAt() != nil {
+			since, calm = wire.Time(sight.Event.GetClosedAt()), true
+		}
 		return len(sight.Steps[rule]) > 0 || calm && !a.held(cfg, look, since)
 	})
 }

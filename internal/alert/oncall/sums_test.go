@@ -104,6 +104,9 @@ func TestASumOutlivesTheStepWhoseAlertCarriesIt(t *testing.T) {
 		t.Errorf("the alert says: %s\n%s", m.GetSummary(), m.GetDetails())
 	}
 	s.undo(2, 0)
+	s.undo(3, 0)
+	s.run(shortHold - time.Second)
+	s.expect("opened")
 	s.run(3 * shortHold)
 	s.expect("opened closed")
 }
