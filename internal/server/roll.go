@@ -11,11 +11,11 @@ import (
 
 // keepRoll tells the catalog which vantage points the shard has. If an entry fails, the same change is found again.
 func (o *office) keepRoll() {
-	for ticks := time.Tick(tickEvery); ; {
+	for {
 		select {
 		case <-o.term.ctx.Done():
 			return
-		case <-ticks:
+		case <-time.After(max(tickEvery, o.lead.RollRest())):
 		}
 		var swap *catalog.Swap
 		if o.during(func() { swap = o.lead.Roll() }) == nil && swap != nil {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
@@ -40,8 +41,17 @@ func (n *news) emptied(name route.VP) bool {
 	return n.rules.VPs[name].Removed && (!refilled || removal != n.rules.VPs[name].Set.Paused)
 }
 
-// rollAddrs keeps a roll to some 100 kB for IPv4. It is logged whole at each change.
+// rollAddrs keeps what a roll has beyond the common list to some 100 kB for IPv4.
 const rollAddrs = 1 << 14
+
+// rollRate is in bytes a second. A roll is made and logged whole at each change.
+const rollRate = 400_000
+
+// RollRest returns the least time to leave between calls of Roll.
+func (l *Leader) RollRest() (rest time.Duration) {
+	l.tray.with(func() { rest = time.Duration(len(l.tray.news.rollSetting)) * (time.Second / rollRate) })
+	return rest
+}
 
 // rolled tells whether anything that a roll is made from may have changed.
 type rolled struct {
@@ -250,21 +260,11 @@ func (n *news) freshSinceRoll() map[route.Addr]bool {
 }
 
 // addExceptions takes a removal from the wants only where the roll is silent, since the path may have been imported again.
-// None was, if the roll counted just as many lacking.
 func (n *news) addExceptions(lists *shard.Lists, name route.VP, rolled *shard.List, fresh map[route.Addr]bool) {
-	whole := rolled != nil && (rolled.Only || n.roll.Common[name] && rolled.Lacking == 0)
-	var removed []route.Addr
 	for dest, has := range n.exceptions.Exceptions(name) {
 		if has {
 			lists.Set(name, dest, true, false)
-		} else if !whole || fresh[dest] {
-			removed = append(removed, dest)
-		}
-	}
-	for _, dest := range removed {
-		if rolled != nil && uint64(len(removed)) == rolled.Lacking {
-			lists.Set(name, dest, false, false)
-		} else {
+		} else if rolled == nil || fresh[dest] {
 			lists.Remove(name, dest)
 		}
 	}

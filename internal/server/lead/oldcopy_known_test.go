@@ -2,12 +2,17 @@
 
 package lead
 
-import "testing"
+import (
+	"testing"
 
-func TestAnOldCopyLosesALargeRemovalOfWhichOnePathWasImportedAgain(t *testing.T) {
-	if n := afterALargeRemoval(t, rollAddrs+2, func(f *follower) { f.imports("a", 1) }); n > 2*rollAddrs-1 {
-		t.Errorf("it tracks %d paths", n)
-	}
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+func TestAnOldCopyLosesWhatWasRemovedFromALongListOfItsOwn(t *testing.T) {
+	all, at := bareRows(2*rollAddrs), []route.VP{"a"}
+	goneBack(t, func(f *follower) { f.edit(catalog.Listing{VPs: at, Add: all}) },
+		func(f *follower) { f.edit(catalog.Listing{VPs: at, Remove: all[:1]}) }).wantRowsFrom("a", 1, len(all))
 }
 
 func TestABetterCopyAtASecondLossLosesAnImportThatWasRemoved(t *testing.T) {

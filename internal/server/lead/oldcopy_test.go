@@ -11,7 +11,6 @@ import (
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/shard"
-	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // goneBack returns a shard that has gone on from a copy made between two stories, once their edits were forgotten.
@@ -62,12 +61,15 @@ func TestAnOldCopyLosesMoreRemovedPathsThanARollHolds(t *testing.T) {
 	}
 }
 
+func TestAnOldCopyLosesALargeRemovalOfWhichOnePathWasImportedAgain(t *testing.T) {
+	if n := afterALargeRemoval(t, rollAddrs+2, func(f *follower) { f.imports("a", 1) }); n != 2*rollAddrs-1 {
+		t.Errorf("it tracks %d paths", n)
+	}
+}
+
 // afterALargeRemoval counts the paths of a copy from before some of them were removed.
 func afterALargeRemoval(t *testing.T, removed int, then func(*follower)) uint64 {
-	all := make([]target.Row, 3*rollAddrs)
-	for i := range all {
-		all[i] = target.BareRow(host(byte(i>>8), byte(i)))
-	}
+	all := bareRows(3 * rollAddrs)
 	commit := func(f *follower, l catalog.Listing) {
 		e := byHand
 		e.Listing = &l

@@ -30,8 +30,6 @@ type List struct {
 	Only bool `cbor:"3,keyasint,omitempty"`
 	// NoOthers says that it has no more outside the common list than that.
 	NoOthers bool `cbor:"6,keyasint,omitempty"`
-	// Lacking counts what it lacks of the common list, if that did not fit.
-	Lacking uint64 `cbor:"7,keyasint,omitempty"`
 	// Rest says that it has all of the common list that is not in Lacks or Removed.
 	Rest bool `cbor:"8,keyasint,omitempty"`
 	// KeepOwn exempts from NoOthers the paths that no want began.
@@ -95,35 +93,59 @@ func (l *Lists) has(vp route.VP) []route.Addr {
 // Owns reports whether a place is in Own.
 func (l *List) Owns(place int) bool { return l.Own != nil && l.Own.ContainsInt(place) }
 
-// Lists describes vantage points with at most so many addresses, given whether each has most of the common list, which the shard must know.
-// Their parts of that list come first. A part that does not fit is left out.
+// Lists describes vantage points, given whether each has most of the common list, which the shard must know.
+// Their parts of that list are whole. The others may take so many more addresses, and one that does not fit is left out.
 func (s *State) Lists(mostly map[route.VP]bool, most uint64) *Lists {
 	names, used := slices.Sorted(maps.Keys(mostly)), roaring.New()
 	l := NewLists(names)
-	fit := func(name route.VP, paths *roaring.Bitmap, has bool) bool {
+	for name, list := range l.Of {
+		if tracked := s.VP(name).Routes.Tracked(); mostly[name] {
+			list.Lacks = roaring.AndNot(s.origin.Common, tracked)
+		} else {
+			list.Has, list.Only = roaring.And(s.origin.Common, tracked), true
+		}
+		used = roaring.FastOr(used, list.Has, list.Lacks)
+	}
+	most += used.GetCardinality()
+	fit := func(name route.VP, paths *roaring.Bitmap) bool {
 		if used.OrCardinality(paths) > most {
 			return false
 		}
 		used.Or(paths)
-		for d := range routeset.Dests(paths) {
-			l.Set(name, s.table.Addr(d), has, s.VP(name).own().Contains(uint32(d)))
-		}
+		l.Of[name].Has.Or(paths)
 		return true
 	}
 	for _, name := range names {
-		if tracked := s.VP(name).Routes.Tracked(); !mostly[name] {
-			l.Of[name].Only = fit(name, roaring.And(s.origin.Common, tracked), true)
-		} else if lacks := roaring.AndNot(s.origin.Common, tracked); !fit(name, lacks, false) {
-			l.Of[name].Lacking = lacks.GetCardinality()
-		}
+		l.Of[name].NoOthers = fit(name, roaring.AndNot(s.VP(name).Routes.Tracked(), s.origin.Common))
 	}
 	for _, name := range names {
-		l.Of[name].NoOthers = fit(name, roaring.AndNot(s.VP(name).Routes.Tracked(), s.origin.Common), true)
+		list := l.Of[name]
+		list.NoOthers = fit(name, s.VP(name).own()) && list.NoOthers
+		list.Own = roaring.And(list.Has, s.VP(name).own())
 	}
-	for _, name := range names {
-		l.Of[name].NoOthers = fit(name, s.VP(name).own(), true) && l.Of[name].NoOthers
-	}
+	l.renumber(s.table, used)
 	return l
+}
+
+// renumber turns lists that hold a table's numbers, all of them in used, into lists of places. Set cannot add to the result.
+func (l *Lists) renumber(table *routeset.Table, used *roaring.Bitmap) {
+	if l.places = nil; used.IsEmpty() {
+		return
+	}
+	places := make([]uint32, used.Maximum()+1)
+	for d := range routeset.Dests(used) {
+		places[d], l.Addrs = uint32(len(l.Addrs)), append(l.Addrs, table.Addr(d))
+	}
+	placesOf := func(dests *roaring.Bitmap) *roaring.Bitmap {
+		all := dests.ToArray()
+		for i, d := range all {
+			all[i] = places[d]
+		}
+		return roaring.BitmapOf(all...)
+	}
+	for _, list := range l.Of {
+		list.Has, list.Lacks, list.Own = placesOf(list.Has), placesOf(list.Lacks), placesOf(list.Own)
+	}
 }
 
 // relist removes no path outside the common list without NoOthers, since the shard's copy may know of more than the lists do.
