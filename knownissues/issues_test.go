@@ -48,7 +48,7 @@ var issues = map[string]show{
 	"faster-called-slower":      goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":  goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":      goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
-	"loss-revives-removed":      goTest("internal/server/lead", "TestAnOldCopyLosesALargeRemovalOfWhichOnePathWasImportedAgain"),
+	"loss-revives-removed":      goTest("internal/server/lead", "TestAnOldCopyLosesWhatWasRemovedFromALongListOfItsOwn"),
 	"second-loss-revives":       goTest("internal/server/lead", "TestABetterCopyAtASecondLossLosesAnImportThatWasRemoved"),
 	"survivors-take-writes":     survivorsTakeWrites,
 	"all-go-back-unnoticed":     goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),

@@ -23,4 +23,4 @@ A roll can only lack a copy's imports if the shard lost data between the two. So
 Reading that change showed a race. An import waited only for the edits that the catalog still kept, so it could be acknowledged just before an old copy was brought in line, and be removed by that.
 It now waits for the forgotten ones too. That window is a leader's first round: see `TestAnImportComesAfterAnOldCopyIsBroughtInLine`.
 
-**Left** (`loss-revives-removed`): lists that do not fit the roll, and a large removal of which one path was imported again.
+**Left** (`loss-revives-removed`): lists that do not fit the roll. [Parts of the common list now always do](loss-of-a-large-part-of-the-common-list.md).
