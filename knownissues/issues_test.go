@@ -54,5 +54,6 @@ var issues = map[string]show{
 	"all-go-back-unnoticed":     goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
 	"clock-far-ahead":           goTest("internal/server/clock", "TestAClockThatWentFarAheadComesBack"),
 	"over-hop-cap":              goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
+	"stars-by-import-order":     goTest("internal/store/shard", "TestStarsAreSetAsideThoughALaterImportCameFirst"),
 	"addresses-never-freed":     goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }

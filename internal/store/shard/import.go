@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,10 @@ import (
 func (a *applier) importRecords(records []route.Record) {
 	var touched []*VantagePoint
 	var had, routed []*roaring.Bitmap
+	endsInStars := func(r route.Record) bool { return r.Trace.Route.Stop == route.Gap }
+	if a.Follows(roster.SecondVersion) && slices.ContainsFunc(records, endsInStars) { // those must meet the route of their time
+		records = slices.SortedStableFunc(slices.Values(records), func(a, b route.Record) int { return cmp.Compare(a.Trace.At, b.Trace.At) })
+	}
 	for _, r := range records {
 		if why := a.objection(r); why != "" {
 			a.out.skip(why)

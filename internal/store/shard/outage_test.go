@@ -77,3 +77,26 @@ func TestACheckedRouteOutlastsAWholeImportAndThenOneOfStars(t *testing.T) {
 		f.want(f.importOutage(), "4")
 	}
 }
+
+// lateStars are a whole traceroute of x, and then an earlier one that ends in stars.
+func lateStars() []route.Record {
+	return []route.Record{
+		{VP: "vp", Dest: addr("x"), Trace: route.Trace{Route: reached("A B C x"), At: second(12)}},
+		{VP: "vp", Dest: addr("x"), Trace: route.Trace{Route: routetest.Ending("A B", route.Gap), At: second(10)}},
+	}
+}
+
+func wantWholeAfterImports(t *testing.T, batches ...[]route.Record) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.trace("A B C x", 5)
+	for _, records := range batches {
+		f.apply(Entry{Now: second(13), Records: records})
+	}
+	then, _, err := f.RouteAt(f.VP("vp"), f.dest("x"), second(11))
+	f.want([]any{len(then.Route.Hops), err}, "[4 <nil>]")
+}
+
+func TestStarsAreSetAsideWhereverTheyStandInABatch(t *testing.T) {
+	wantWholeAfterImports(t, lateStars())
+}
