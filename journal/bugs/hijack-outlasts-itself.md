@@ -15,3 +15,6 @@
 **Tests.** `TestOwnSpaceComesBackAtOnceFromAnotherNetwork`, `TestAnEndedBlackHoleRouteLeavesNoOrigin`, `TestAStrangerDoesNotTakeOwnSpaceThatWasLoaded`.
 
 **Cost.** A customer who is missing from the table of networks, and announces a part of the operator's space, has that taken for the operator's during an outage. One more lookup for each withdrawn prefix.
+
+**What failed.** A second model broke the first form twice. A customer's leak that had ended still inherited a stranger's outage, so only announced prefixes now inherit.
+And a leak of a part of loaded space stayed for good, so `intrudes` keeps that out too (`TestAnEndedLeakInheritsNothing`, `TestALeakInsideLoadedSpaceLeavesNoOrigin`).

@@ -13,3 +13,5 @@ It does so only in the form with a colon. The form that answers show also finds 
 **Tests.** `TestAUnitColumnNamesTheSubInterface` and `TestAPortStandsForItsSubInterfaces`.
 
 **Cost.** A column of rack units that is headed `unit` is taken for sub-interfaces. The port's own name still finds them.
+
+**What failed.** At first a port always stood for its units. A second model showed that `impact` then refused a routed port with a unit on a LAN. A port with an address now keeps its meaning there (`TestAPortWithAnAddressIsThatAlone`).

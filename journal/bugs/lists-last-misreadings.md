@@ -11,3 +11,5 @@
 | 900 Kbps displaced 2 Gbps | A column of units was passed over | Units that differ are refused |
 
 **Weighed.** A label `#N/A` stays text, as in 0.3.0. Refusing it would stop an upgraded server over a list that it had always read as written. The manual had said that any such cell is refused, and was corrected.
+
+**What failed.** A second model showed that the rule for spaces refused a plain comment with two spaces in it, and so stopped a server. It now needs a header, and a mark that is one space from its word. `Mbps` and `mbps` were refused as two units.

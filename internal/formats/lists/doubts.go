@@ -62,7 +62,8 @@ func (s *sheet) cellsAmongComments(widest int) map[int]error {
 	for _, c := range s.comments {
 		kept := s.lines[c.line-1]
 		cells := split(kept, s.separator)
-		if s.separator == ' ' && (gaps(kept) < 1 || len(cells) > most) { // only a short row of aligned columns can have lost some
+		// Among spaces, it takes a short row of columns under a header, and no gap before the mark.
+		if s.separator == ' ' && (nearest == "" || gaps(kept) < 1 || len(cells) > most || strings.HasSuffix(kept, " ")) {
 			continue
 		}
 		if kept != "" && !isPrefix(cells[len(cells)-1]) && gaps(c.text) > 0 && gaps(kept)+gaps(c.text) <= most {

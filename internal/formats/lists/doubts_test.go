@@ -20,6 +20,7 @@ func TestAHashInsideACellIsRefusedInColumnsOfSpaces(t *testing.T) {
 	for row, taken := range map[string]bool{
 		"198.18.8.0  Shop # 5  24":              false,
 		"198.18.8.1 Shop # Old.  Ask":           true,
+		"198.18.8.1  Shop  # Old.  Ask":         true,
 		"198.18.8.1  Shop # asked on 24 May":    true,
 		"198.18.8.1  Shop      32  # Old.  Ask": true,
 	} {
@@ -49,7 +50,7 @@ func TestAFailedFormulaNamesNoRouter(t *testing.T) {
 }
 
 func TestTrafficInSeveralUnitsIsRefused(t *testing.T) {
-	for unit, taken := range map[string]bool{"Gbps": false, "Kbps": true} {
+	for unit, taken := range map[string]bool{"Gbps": false, "KBps": false, "": false, "Kbps": true, "kbps": true, "Kbps\n198.19.3.0/24,0,": true} {
 		if _, err := parseTraffic([]byte("prefix,traffic,unit\n198.19.2.0/24,900,Kbps\n198.19.1.0/24,2," + unit)); (err == nil) != taken {
 			t.Errorf("%s gave %v", unit, err)
 		}

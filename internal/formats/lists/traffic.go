@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -14,7 +15,7 @@ import (
 func Traffic(path string) ([]*api.Traffic, error) { return load(path, parseTraffic) }
 
 func parseTraffic(data []byte) (all []*api.Traffic, err error) {
-	var unit string
+	var unit *string
 	err = eachRow(data, func(r row) error {
 		prefix, err := parsePrefix(r.cell(r.key))
 		if err != nil {
@@ -30,13 +31,13 @@ func parseTraffic(data []byte) (all []*api.Traffic, err error) {
 		if err := r.lengthUnread(column); err != nil {
 			return err
 		}
-		if own := r.cell(r.column("unit", "units", r.name(column)+"_unit")); len(all) == 0 {
-			unit = own
-		} else if own != unit {
-			return fmt.Errorf("its amount is in %.80q, and the first row's in %.80q: give all in one unit", own, unit)
-		}
 		text, err := r.weight(column)
 		amount, _ := catalog.ParseWeight(text)
+		if own := r.cell(r.column("unit", "units", r.name(column)+"_unit")); amount > 0 {
+			if unit = cmp.Or(unit, &own); !sameUnit(own, *unit) {
+				return fmt.Errorf("its amount is in %.80q, and an earlier row's in %.80q: give all in one unit", own, *unit)
+			}
+		}
 		all = append(all, &api.Traffic{Prefix: asn.Canonical(prefix).String(), Amount: amount})
 		return cmp.Or(err, r.secondAddress(isPrefix), r.aligned())
 	})
@@ -44,4 +45,9 @@ func parseTraffic(data []byte) (all []*api.Traffic, err error) {
 		err = errors.New("the file gives no prefix any traffic")
 	}
 	return whole(all, err)
+}
+
+// sameUnit heeds case only where it tells bytes from bits.
+func sameUnit(a, b string) bool {
+	return strings.EqualFold(a, b) && strings.Contains(a, "B") == strings.Contains(b, "B")
 }

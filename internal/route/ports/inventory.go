@@ -57,12 +57,18 @@ func (p Port) Called(name string) bool {
 	return slices.ContainsFunc(p.Names(), func(own string) bool { return strings.EqualFold(own, name) })
 }
 
-// Own returns, in order, the addresses of the router or port that has a name.
+// Own returns, in order, the addresses of the router or port that has a name. A port with none gives those of its sub-interfaces.
 func (inv Inventory) Own(name string) (addrs []route.Addr) {
 	for addr, p := range inv.Ports {
 		if p.Called(name) {
 			addrs = append(addrs, addr)
 		}
+	}
+	itself := func(addr route.Addr) bool {
+		return strings.EqualFold(name, inv.Ports[addr].Router+":"+inv.Ports[addr].Name)
+	}
+	if slices.ContainsFunc(addrs, itself) {
+		addrs = slices.DeleteFunc(addrs, func(addr route.Addr) bool { return !itself(addr) })
 	}
 	slices.SortFunc(addrs, route.Addr.Compare)
 	return addrs

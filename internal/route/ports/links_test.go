@@ -87,3 +87,12 @@ func TestTheLinksBetweenTwoRouters(t *testing.T) {
 		}
 	}
 }
+
+func TestAPortWithAnAddressIsThatAlone(t *testing.T) {
+	inv := ports.Inventory{Ports: map[route.Addr]ports.Port{
+		addr("1"): {Router: "br1", Name: "et1"}, addr("2"): {Router: "br1", Name: "et1.100"}, addr("3"): {Router: "br1", Name: "et2.100"},
+	}}
+	if got := fmt.Sprint(inv.Own("br1:et1"), inv.Own("br1:et2")); got != "[192.0.2.1] [192.0.2.3]" {
+		t.Error(got)
+	}
+}

@@ -39,10 +39,16 @@ func (p *plan) claimOf(prefix netip.Prefix, origin route.ASN) claim {
 	return operator
 }
 
-// heir returns the AS of a withdrawn prefix: the same, so that an outage stays its own, unless the prefix around it has a better claim.
+// heir returns the AS of a withdrawn prefix: the same, so that an outage stays its own, unless the announced prefix around it has a better claim.
 func (p *plan) heir(prefix netip.Prefix, origin route.ASN) route.ASN {
-	if holder, owner, covered := p.routes.LookupPrefixLPM(prefix); covered && p.claimOf(holder, owner) > p.claimOf(prefix, origin) {
-		return owner
+	for holder, owner := range p.routes.Supernets(prefix) {
+		if e, _ := p.formerOf(holder); e.Withdrawn != 0 {
+			continue
+		}
+		if p.claimOf(holder, owner) > p.claimOf(prefix, origin) {
+			return owner
+		}
+		break
 	}
 	return origin
 }
@@ -108,6 +114,20 @@ func (p *plan) unannounced(prefix netip.Prefix, origin route.ASN) bool {
 	return !synced || p.Load != p.load
 }
 
+// intrudes reports whether a stranger's route would take own space that was loaded, and that no later table would give back.
+func (p *plan) intrudes(prefix netip.Prefix, origin route.ASN) bool {
+	holder, listed := p.origins.PrefixOf(route.AddrOf(prefix.Addr()))
+	if _, itself := p.origins.Get(prefix); itself {
+		holder = prefix
+	}
+	owner, _ := p.origins.Get(holder)
+	if !listed || holder.Bits() > prefix.Bits() || !p.unannounced(holder, owner) || p.claimOf(prefix, origin) != stranger {
+		return false
+	}
+	_, _, covered := p.routes.LookupPrefixLPM(holder)
+	return holder == prefix || !covered
+}
+
 // mergeOrigins keeps what the table says nothing of, and the own space that the operator has listed.
 func (p *plan) mergeOrigins() {
 	p.nextOrigins, p.next.Load = &asn.Table{}, p.load
@@ -122,11 +142,11 @@ func (p *plan) mergeOrigins() {
 		}
 	}
 	for prefix, origin := range p.routes.All() {
-		was, listed := p.origins.Get(prefix)
-		if listed && p.unannounced(prefix, was) && p.claimOf(prefix, origin) == stranger {
-			continue // nothing would give it back after a leak
+		if p.intrudes(prefix, origin) {
+			continue
 		}
 		p.nextOrigins.Add(prefix, origin)
+		was, listed := p.origins.Get(prefix)
 		if !listed || was != origin {
 			p.summary.OriginsChanged++
 		}

@@ -137,3 +137,29 @@ func TestAStrangerDoesNotTakeOwnSpaceThatWasLoaded(t *testing.T) {
 	h.sync("0.0/24=1 2.0/24=7", req, "0.1 2.1[customer:acme]")
 	h.wantOrigin("2.9", 7)
 }
+
+func (h *host) syncAll(req *api.SyncDestinationsRequest, tables ...string) {
+	h.t.Helper()
+	for _, table := range tables {
+		if err := h.try(table, req); err != nil {
+			h.t.Fatal(err)
+		}
+	}
+}
+
+func TestAnEndedLeakInheritsNothing(t *testing.T) {
+	h := newHost(t)
+	h.syncAll(&api.SyncDestinationsRequest{AllowShrink: true}, "9.0/24=1 2.0/24=2 0.0/22=7", "9.0/24=1 2.0/24=2", "9.0/24=1")
+	h.wantOrigin("2.9", 2)
+}
+
+func TestALeakInsideLoadedSpaceLeavesNoOrigin(t *testing.T) {
+	h, listed := newHost(t), &asn.Table{}
+	req := &api.SyncDestinationsRequest{AllowShrink: true, Keep: durationpb.New(0)}
+	listed.Add(netip.MustParsePrefix("198.19.0.0/22"), 8)
+	h.cat.Do(&catalog.Entry{Origins: listed})
+	h.syncAll(req, "9.0/24=1 2.0/24=2", "9.0/24=1")
+	h.wantOrigin("2.9", 8)
+	h.syncAll(req, "9.0/24=1 2.0/24=2 0.0/22=8") // the table would take it back
+	h.wantOrigin("2.9", 2)
+}

@@ -23,7 +23,8 @@ const (
 type arrival struct {
 	// named has a mark for each prefix so far. It is nil once the table has ended.
 	named *roaring.Bitmap
-	began time.Time
+	// last is when it last grew, or ended.
+	last time.Time
 }
 
 // grows marks some prefixes, and reports whether any is new. One that merely changes is no sign of more to come.
@@ -47,13 +48,13 @@ func (s *session) arrives(now time.Time, p *peering, table rib, readings []readi
 	}
 	switch {
 	case was.named == nil || now.Sub(s.began) > longestArrival:
-		p.arrivals[table] = arrival{began: was.began}
+		p.arrivals[table] = arrival{last: was.last}
 		return
 	case end:
 		s.unended--
-		p.arrivals[table] = arrival{began: was.began}
+		p.arrivals[table] = arrival{last: now}
 	case was.grows(readings): // even after a pause, which may have been the network's or this server's
-		p.arrivals[table] = was
+		p.arrivals[table] = arrival{was.named, now}
 	default:
 		return
 	}
@@ -73,7 +74,7 @@ func (p *peering) replaced(now time.Time, by rib) (rib, bool) {
 	}
 	by.accepted = true
 	earlier, sent := p.arrivals[by]
-	return by, sent && now.Sub(earlier.began) > tablePause
+	return by, sent && now.Sub(earlier.last) > tablePause
 }
 
 // arrived names a router that is still sending its tables.

@@ -63,11 +63,14 @@ func TestATableThatStallsInsideAMessageIsNotWhole(t *testing.T) {
 func TestATableThatItsRouterMayHaveStoppedSendingIsNotSynced(t *testing.T) {
 	accepted := peer
 	accepted.Flags = bmp.BMP_PEER_FLAG_POST_POLICY
-	// Each letter is a second, with a route from after policy or from before it.
-	for story, synced := range map[string]bool{"ab...b": true, "ba...b": true, "b...a": true, "a...b": false, "aaaabb": false, "a...bab": true} {
+	// Each letter is a second, with a route from after policy or from before it. An e ends the first sending of the former.
+	for story, synced := range map[string]bool{"ab...b": true, "ba...b": true, "b...a": true, "a...b": false, "aaaaebb": true, "aeaaabb": false, "a...bab": true} {
 		f := unplugged()
 		s := f.newSession(ip("192.0.2.1"))
 		for i, letter := range story {
+			if letter == 'e' {
+				s.hear(s.began.Add(time.Duration(i)*time.Second), []byte(monitor(accepted, bgp.NewEndOfRib(bgp.RF_IPv4_UC))))
+			}
 			if from, sent := map[rune]bmp.BMPPeerHeader{'a': accepted, 'b': peer}[letter]; sent {
 				s.hear(s.began.Add(time.Duration(i)*time.Second), []byte(announce(from, fmt.Sprintf("198.19.%d.0/24", i+1))))
 			}
