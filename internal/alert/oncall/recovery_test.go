@@ -15,6 +15,8 @@ import (
 // movedOn is a cluster some time after an event that took paths from hop 2 to hop 3 and was undone at 20.
 type movedOn struct{ Host }
 
+func (movedOn) Upgrading() bool { return false }
+
 var afterwards = map[string]struct {
 	history []*api.Change
 	now     *api.Route
