@@ -44,13 +44,13 @@ func (n *news) emptied(name route.VP) bool {
 // rollAddrs keeps what a roll has beyond the common list to some 100 kB for IPv4.
 const rollAddrs = 1 << 14
 
-// rollRate is in bytes a second. A roll is made and logged whole at each change.
-const rollRate = 400_000
-
-// RollRest returns the least time to leave between calls of Roll.
-func (l *Leader) RollRest() (rest time.Duration) {
-	l.tray.with(func() { rest = time.Duration(len(l.tray.news.rollSetting)) * (time.Second / rollRate) })
-	return rest
+// RollRest returns the least time to leave between calls of Roll. A roll is made and logged whole, and an import changes it all the time.
+// So it goes at a low rate, in bytes a second, unless that would leave it far behind.
+func (l *Leader) RollRest() time.Duration {
+	const lowRate, topRate, farBehind = 50_000, 400_000, 5 * time.Second
+	var size time.Duration
+	l.tray.with(func() { size = time.Duration(len(l.tray.news.rollSetting)) })
+	return max(min(size*(time.Second/lowRate), farBehind), size*(time.Second/topRate))
 }
 
 // rolled tells whether anything that a roll is made from may have changed.
