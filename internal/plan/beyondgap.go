@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -123,20 +124,24 @@ func (p *Planner) mayBeRefused(now route.Time, v *vantage, d routeset.Dest) bool
 // seekRefusal checks one of an outage's paths again, if only a rationed refusal can show that it has been hit. It reports whether there is one.
 func (p *Planner) seekRefusal(now route.Time, v *vantage) bool {
 	for i := 0; i < len(v.accounts) && len(p.rationedAfter) > 0; i++ {
-		for _, t := range v.accounts[i].parts {
-			if t.mute.IsEmpty() || !t.e.cuts() || t.q.age(now) > pursuit {
-				continue
+		e := v.accounts[i].e
+		if !e.cuts() || !slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return q.age(now) <= pursuit }) {
+			continue
+		}
+		// Only the ledger has them all. Some were taken to have stayed, since the last hop before their gap still answers.
+		mute := e.ledger().Account(v.VantagePoint).Paths(ledger.NoAnswer)
+		if mute.IsEmpty() {
+			continue
+		}
+		if d := p.some(mute); p.mayBeRefused(now, v, d) {
+			if len(v.wayChecks) == 0 {
+				v.wayChecks = append(v.wayChecks, checkTask(d, ttls{route.MaxHops}, probe.Verify, func(now route.Time, f *shard.Finding) {
+					if f != nil {
+						p.watched(now, v, f)
+					}
+				}))
 			}
-			if d := p.some(&t.mute); p.mayBeRefused(now, v, d) {
-				if len(v.wayChecks) == 0 {
-					v.wayChecks = append(v.wayChecks, checkTask(d, ttls{route.MaxHops}, probe.Verify, func(now route.Time, f *shard.Finding) {
-						if f != nil {
-							p.watched(now, v, f)
-						}
-					}))
-				}
-				return true
-			}
+			return true
 		}
 	}
 	return false

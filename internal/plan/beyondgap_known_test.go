@@ -15,13 +15,6 @@ func TestFaintSignsAreFoundWholeOnSixtySeeds(t *testing.T) {
 	usual := *seeds
 	*seeds = 60
 	t.Cleanup(func() { *seeds = usual })
-	t.Run("loop", func(t *testing.T) {
-		play(t, provider, func(w *world) {
-			silentCustomer(w.nameOrigins())
-			w.reroute(customer, "drop", "loop")
-			w.awaitEvent(40*second, 1)
-		})
-	})
 	t.Run("ration", TestRationedRefusalsOfSilentDestinationsAreAnEvent)
 	t.Run("balancer", TestAShiftOfTheHopsBeyondABalancerIsAnEvent)
 }

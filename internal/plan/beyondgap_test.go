@@ -111,22 +111,55 @@ func TestSilentDestinationsThatAreSoonRefusedAgainAreShownAgain(t *testing.T) {
 func TestRationedRefusalsOfSilentDestinationsAreAnEvent(t *testing.T) {
 	for _, how := range []string{"a2 deny1", "a3 deny1", "deny1"} {
 		t.Run(how, func(t *testing.T) {
-			play(t, provider, func(w *world) {
-				silentCustomer(w.nameOrigins())
-				undo := w.reroute(customer, "drop", how)
-				id := w.awaitEvent(time.Minute, 1)
-				w.run(90 * second)
-				if n := w.count(id, customer); n[ledger.Changed]+n[ledger.InferredChanged] < 40 || n[ledger.Unchanged]+n[ledger.InferredUnchanged] > 0 || w.event(id).Status != event.Open {
-					w.Fatalf("all 60 paths are being refused\n%s", w)
-				}
-				w.outage(second)
-				w.run(10 * second)
-				undo()
-				w.awaitStatus(40*second, id, event.Undone)
-				w.awaitMended(40*second, id, customer)
-				w.wantEvents(1)
-			})
+			play(t, provider, func(w *world) { w.rationSilent(how) })
 		})
+	}
+}
+
+func (w *world) rationSilent(how string) {
+	silentCustomer(w.nameOrigins())
+	undo := w.reroute(customer, "drop", how)
+	id := w.awaitEvent(time.Minute, 1)
+	w.run(90 * second)
+	if n := w.count(id, customer); n[ledger.Changed]+n[ledger.InferredChanged] < 40 || n[ledger.Unchanged]+n[ledger.InferredUnchanged] > 0 || w.event(id).Status != event.Open {
+		w.Fatalf("all 60 paths are being refused\n%s", w)
+	}
+	w.outage(second)
+	w.run(10 * second)
+	undo()
+	w.awaitStatus(40*second, id, event.Undone)
+	w.awaitMended(40*second, id, customer)
+	w.wantEvents(1)
+}
+
+// providerOn is for stories that take a rare turn on some seeds.
+func providerOn(t *testing.T, seed uint64) *world {
+	s := provider
+	s.plan.Seed = seed
+	return newWorld(t, s)
+}
+
+func TestSilentDestinationsJoinAnOutageThoughTheirLastHopAnswers(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{8, 16, 43} {
+		providerOn(t, seed).rationSilent("a3 deny1")
+	}
+}
+
+func TestPathsWhoseSilenceIsBeingTestedAreSeenMended(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{7, 8, 9} {
+		providerOn(t, seed).rationSilent("deny1")
+	}
+}
+
+func TestALoopBeyondAGapThatNoRollCallFindsIsShown(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{28, 29} {
+		w := providerOn(t, seed)
+		silentCustomer(w.nameOrigins())
+		w.reroute(customer, "drop", "loop")
+		w.awaitEvent(40*second, 1)
 	}
 }
 

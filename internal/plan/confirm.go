@@ -21,6 +21,8 @@ func (p *Planner) confirm(now route.Time, c *change, sight func()) {
 	switch {
 	case ttl == 0:
 		sight()
+	case c.faint:
+		p.contrast(now, c, sight)
 	case p.spell(c).Dark():
 		p.confirmSilence(c, ttl, sight)
 	case !p.mayBeFork(c, z) || p.keyed(c) || c.hinted:

@@ -61,7 +61,7 @@ func (p *Planner) callRoll(now route.Time, call *pool.Call) {
 		}
 		got := &r.answer.Rolls[i]
 		var doubted int
-		r.cells[i].unasked, got.Paths, doubted = p.drawCell(cell, c, d)
+		r.cells[i].unasked, got.Paths, doubted = p.drawCell(cell, call, d)
 		got.Heard = p.heard(cell.Hop)
 		p.countTraced(r, i, doubted)
 		first := 1
@@ -131,11 +131,11 @@ func (p *Planner) countTraced(r *roll, i, doubted int) {
 }
 
 // drawCell returns an even draw of the paths by which a cell is judged, about how many there are, and how many more another site has in doubt.
-func (p *Planner) drawCell(cell cause.Cell, c *cause.Change, own routeset.Dest) (drawn []path, size, doubted int) {
+func (p *Planner) drawCell(cell cause.Cell, call *pool.Call, own routeset.Dest) (drawn []path, size, doubted int) {
 	const tries = 4 * rollDraw
 	var buf [route.MaxHops + 1]route.Addr
 	population, at := p.population(cell, own)
-	tried, found := 0, 0
+	c, tried, found := &call.Change, 0, 0
 	for i, from := 0, p.rng.IntN(population+1); i < min(population, tries) && len(drawn) < rollDraw; i++ {
 		n := (from + i) % population
 		if population > tries {
@@ -149,7 +149,7 @@ func (p *Planner) drawCell(cell cause.Cell, c *cause.Change, own routeset.Dest) 
 		if ttl := telling(cell, r); ttl > 0 && p.expected(o.v, o.dest) {
 			doubted++
 		} else if ttl > 0 {
-			if found++; (!c.Dark() || p.silenceTells(r, ttl, c.At)) && !p.barred().Contains(uint32(o.dest)) && !slices.Contains(drawn, o) {
+			if found++; (!c.Dark() || p.silenceAnswers(call, r, ttl)) && !p.barred().Contains(uint32(o.dest)) && !slices.Contains(drawn, o) {
 				drawn = append(drawn, o)
 			}
 		}
@@ -157,6 +157,11 @@ func (p *Planner) drawCell(cell cause.Cell, c *cause.Change, own routeset.Dest) 
 	p.rng.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
 	p.work += uint64(10 * tried)
 	return drawn, population * found / max(tried, 1), population * doubted / max(tried, 1)
+}
+
+// silenceAnswers reports whether a sample that is silent from a TTL on has moved like a call's dark change.
+func (p *Planner) silenceAnswers(call *pool.Call, r route.Route, ttl int) bool {
+	return call.Contrasted && r.Stop == route.Gap || p.silenceTells(r, ttl, call.Change.At)
 }
 
 // population numbers some paths among which are all of a cell's.
@@ -238,7 +243,7 @@ func (p *Planner) askRoll(now route.Time, r *roll, i, n int) {
 			case f.Result.Hop != was.Expect(int(f.Result.TTL)) && (p.excused(o, was, was.At(ttl), f.Result.Hop) || cell.Past && p.excused(o, was, cell.Hop, f.Result.Hop)):
 				r.answer.Rolls[i].Excused++
 			case f.Result.Hop.Answers() && f.Result.Hop != was.Expect(int(f.Result.TTL)) && (!was.Crosses(f.Result.Hop) || !p.forks.At(o.v.Name).Explain(was, ttl, f.Result.Hop)),
-				c.New.Stop.Broken() && p.differs(was, f) && (f.Result.Hop.Answers() || was.Stop == route.Reached || c.Dark() && p.silenceTells(was, ttl, c.At)):
+				c.New.Stop.Broken() && p.differs(was, f) && (f.Result.Hop.Answers() || was.Stop == route.Reached || c.Dark() && p.silenceAnswers(r.call, was, ttl)):
 				if p.lone(o, was.At(ttl)) {
 					r.answer.Rolls[i].Lone++
 				}

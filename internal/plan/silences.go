@@ -85,6 +85,10 @@ func (p *Planner) testSilences(now route.Time, v *vantage) {
 				results[o] = f.Result
 			}
 			if waiting--; waiting == 0 {
+				// The paths under test are too busy to be traced, so nothing else may show that all refusals have ceased.
+				if r, asked := results[other.path]; asked && !r.Hop.Answers() {
+					p.refusers.noteSilence(now, v, by)
+				}
 				v.judgeSilences(now, results, results[other.path])
 			}
 		}))

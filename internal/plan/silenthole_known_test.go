@@ -7,10 +7,12 @@ import (
 	"time"
 )
 
-func TestABlackHoleOfSilentDestinationsWhoseRoutersAnswerOthersIsAnEvent(t *testing.T) {
-	play(t, hundreds(3), func(w *world) {
-		w.run(time.Minute)
-		w.reroute(func(p path) bool { return p.dest < 50 }, "b1", "drop")
+func TestABlackHoleOfSilentDestinationsWhoseRoutersAnswerOnlyOtherShardsIsAnEvent(t *testing.T) {
+	s := hundreds(3)
+	s.shards = 3
+	play(t, s, func(w *world) {
+		w.run(65 * second)
+		w.reroute(func(p path) bool { return firstHundred(p) && p.vp == "bos" }, "b1", "drop")
 		w.awaitEvent(2*time.Minute, 1)
 	})
 }

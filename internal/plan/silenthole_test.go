@@ -44,6 +44,22 @@ func TestABlackHoleThatTakesRoutersFromSilentDestinationsIsAnEvent(t *testing.T)
 	}
 }
 
+func TestABlackHoleOfSilentDestinationsWhoseRoutersAnswerOthersIsAnEvent(t *testing.T) {
+	for _, hop := range []string{"b1", "b-0"} {
+		t.Run(hop, func(t *testing.T) {
+			play(t, hundreds(3), func(w *world) {
+				cut := func(p path) bool { return p.dest < 50 }
+				w.run(time.Minute)
+				undo := w.reroute(cut, hop, "drop")
+				id := w.awaitEvent(time.Minute, 1)
+				w.awaitReach(time.Minute, id, cut)
+				undo()
+				w.awaitStatus(40*second, id, event.Undone)
+			})
+		})
+	}
+}
+
 // wantNoEventOfRations has some routers begin to answer only so many probes a second.
 func wantNoEventOfRations(t *testing.T, shards, perSecond int, routers string) {
 	t.Run(fmt.Sprintf("%d shards, %d from %s", shards, perSecond, routers), func(t *testing.T) {
@@ -65,5 +81,6 @@ func TestRoutersThatAreShortOfRepliesBeforeSilentDestinationsAreNoEvent(t *testi
 	wantNoEventOfRations(t, 1, 1, "b1 b-0")
 	wantNoEventOfRations(t, 1, 1, "a4 b1 b-0")
 	wantNoEventOfRations(t, 1, 5, "b1 b-0")
+	wantNoEventOfRations(t, 1, 15, "b1 b-0")
 	wantNoEventOfRations(t, 3, 5, "b1 b-0")
 }

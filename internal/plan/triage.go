@@ -23,6 +23,8 @@ type triage struct {
 	// traces holds when a mismatch at each hop was last sent to be traced.
 	traces map[route.Addr]route.Time
 	ran    route.Time
+	// contrasted is the time until which its rate of contrasts is spent.
+	contrasted route.Time
 }
 
 // ruling rules on a change when it is due, unless that has been done.

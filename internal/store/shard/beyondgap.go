@@ -71,8 +71,8 @@ func (v *VantagePoint) GapBefore(d routeset.Dest) (gap route.Route, by route.Add
 		if route.BreaksBeyondGap(gap, c[i].route) {
 			return gap, c[i].route.Last(), alike(gap, stored)
 		}
-		if gap.Stop == route.Gap && stored.Stop == route.Unreachable && slices.Equal(gap.Hops, stored.Hops) {
-			return gap, gap.Last(), true // the last hop itself refuses
+		if gap.Stop == route.Gap && (stored.Stop == route.Unreachable || c[i].route.Stop == route.Unreachable) && slices.Equal(gap.Hops, stored.Hops) {
+			return gap, gap.Last(), true // the last hop itself has refused
 		}
 	}
 	return gap, by, false
