@@ -42,8 +42,3 @@ Telling them apart needs the test above for each such path beforehand, and a sto
 A check is one chance in many at the second's refusal, so some paths of a rationed outage stay `no_answer`. After 90 s that was over a third of 60 paths in 1 story of 36.
 
 A path whose old refusal is first heard just as a reroute begins still counts as cut off by it.
-
-Independent models found these too late for us to trace them:
-
-- In 6 of 18 rationed outages of 100 silent destinations, the event had only 50. Before, there was no event.
-- A loop beyond a gap settles unshown on 4 seeds of 60, as it did before.

@@ -41,7 +41,7 @@ var issues = map[string]show{
 	"slow-across-failover":      goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),
 	"faint-signs-found-in-part": goTest("internal/plan", "TestFaintSignsAreFoundWholeOnSixtySeeds"),
 	"silent-customer-refused":   goTest("internal/plan", "TestARouterThatHasAlwaysRefusedOthersBeginsToRefuseSilentDestinations"),
-	"silent-customer-dropped":   goTest("internal/plan", "TestABlackHoleOfSilentDestinationsWhoseRoutersAnswerOthersIsAnEvent"),
+	"silent-customer-dropped":   goTest("internal/plan", "TestABlackHoleOfSilentDestinationsWhoseRoutersAnswerOnlyOtherShardsIsAnEvent"),
 	"last-router-rations":       goTest("internal/plan", "TestALastRouterWhoseRationOneShardUsesUpIsNoEvent"),
 	"slight-steps-never-page":   goTest("internal/alert/oncall", "TestAStepOfUnderASixteenthOfARuleCompletesItsSum"),
 	"paged-on-inference":        goTest("internal/alert/oncall", "TestPathsThatAreOnlyInferredFromAFewDarkOnesDoNotPage"),

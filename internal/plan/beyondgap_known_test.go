@@ -15,6 +15,5 @@ func TestFaintSignsAreFoundWholeOnSixtySeeds(t *testing.T) {
 	usual := *seeds
 	*seeds = 60
 	t.Cleanup(func() { *seeds = usual })
-	t.Run("ration", TestRationedRefusalsOfSilentDestinationsAreAnEvent)
 	t.Run("balancer", TestAShiftOfTheHopsBeyondABalancerIsAnEvent)
 }

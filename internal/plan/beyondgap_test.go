@@ -148,7 +148,7 @@ func TestSilentDestinationsJoinAnOutageThoughTheirLastHopAnswers(t *testing.T) {
 
 func TestPathsWhoseSilenceIsBeingTestedAreSeenMended(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{7, 8, 9} {
+	for _, seed := range []uint64{7, 8, 9, 10, 16, 45} {
 		providerOn(t, seed).rationSilent("deny1")
 	}
 }

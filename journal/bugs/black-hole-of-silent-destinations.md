@@ -22,6 +22,19 @@
 
 **Cost.** A last router that falls silent for good, behind one that answers once a second, is now an event under one shard too: 6 plays of 6, from none. Without that ration it already was. The added roll calls were not measured at full size.
 
-**Still open.** A hole is still missed if other paths go on hearing its last router, as when it takes half of that router's destinations, or one vantage point. And a last router that begins to ration can make a false event in a shard that gets none of its replies, as it could before. Checks of a silent path and a heard one together, in random order, should tell both apart, as they do for [refusals](../rationed-refusals.md). That was not tried.
+**Where the last router answers others.** A hole that took only some of its destinations was still missed. Such a change now gets a contrast (`contrast.go`): twelve checks at that router on the dark path, and twelve on a path that it answers, in random order.
+Ten replies to one and none to the other rule out a ration. The change is then sighted, and its roll call believes silence.
+
+| On fresh seeds | Before | After |
+|---|---|---|
+| 32 holes of a half or a tenth of a router's destinations, of which missed or partial | 32 | 0 |
+| 16 holes of one vantage point | 12 | 8 |
+| 382 harmless rations, of which made an event | 12 | 12 |
+| Paths reported of 60, in one run on FRR | 12 | 60 |
+
+A contrast costs up to 32 probes, and a shard makes at most one in 2 s. Sightings and calls gain a field, from cluster version 2.
+
+**Still open.** The other path must be in the same shard, so a hole of one vantage point can be missed, or found late and in part. A router with under ten replies to spare passes no contrast.
+And a last router that begins to ration can make a false event in a shard that gets none of its replies, as it could before. A contrast across shards should cure the first and the last. That was not tried.
 
 **Tests.** `internal/plan/silenthole_test.go`, and `silenthole_known_test.go` for what is open.
