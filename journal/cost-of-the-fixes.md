@@ -59,3 +59,8 @@ The cost in cores is 12%, as it was after the first batch, and it is still not p
 | `reissued_probes` | 0, by order ids alone | 13, 2, 2 |
 
 `false_changed` is a hundredth of what it was after the first batch. But true routes are not current over three times as often as in 0.3.0, and every run still fails on repeated probes and false events.
+
+### Why more true routes are not current
+
+`eval` played that failure once at each commit, with 40 vantage points, 25,000 destinations and 30,000 paths moved. `not_current_but_true` was 7,078 at `acafab4` and 10,141 at `07a47d18`.
+Of those, 2,648 were in question only because no probe had found them back after the undo, as `d290386c` intends. That is most of the rise. Full size was not broken down.

@@ -3,7 +3,8 @@
 Faults that independent models saw while testing format 3, and that have neither a fix nor a test in `knownissues`. Delete a line when it gets either.
 
 **Promises**, at commit b626ec7b. None has been traced.
-- `bench scenarios/failover.yaml` fails in 3 runs of 3, with [2 to 13 `reissued_probes`](cost-of-the-fixes.md).
+- `bench` counts two requests on either side of an undo as a repeat, if a failover lies between. The lists of alerts and windows [may still repeat a trace](bugs/traces-repeated-across-failovers.md) that was stored over 2 s late.
+- `bench scenarios/failover.yaml` failed in 3 runs of 3, with [2 to 13 `reissued_probes`](cost-of-the-fixes.md). It has had no sound run since three causes were fixed.
 - On seed 5630 of the simulation's `members`, a server that is being removed calls a shard lost too early, just after two others crash. Seeds 8270 and 9790 of `newcomers` fail too. Seeds move with the code.
 
 **Delay**

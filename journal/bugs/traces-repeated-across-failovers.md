@@ -23,3 +23,13 @@ In a failover a result waits in the spool, and reading the list is slow. So a pa
 
 **Cost.** One field in the prober's call, which older servers ignore. It is empty, and the queues are not gone through, except for some seconds after an election.
 An operator's trace of such a path waits for the earlier one, which may be queued for 6 s.
+
+**Runs** of the small scenario, with the check widened to every path, on an overloaded machine:
+
+| | Before, 10 runs | With the first fix or all three, 11 runs |
+|---|---|---|
+| A trace begun while the last leader's was in hand | 4 | 0 |
+| Two requests, one on each side of the second undo | 10 | 12 |
+
+The second row has no repeats: the route had changed, and each undo wants a trace of its own. The check takes any two requests within 30 s, under two leaders, for one, so that scenario can still fail.
+The second and third causes were read from pairs of requests under one leader. Neither was seen to trip the check.
