@@ -364,7 +364,7 @@ type Event struct {
 	Headline string `protobuf:"bytes,25,opt,name=headline,proto3" json:"headline,omitempty"`
 	// It is listed because of ListEventsRequest.or_at_asn, so its counts are not narrowed to that origin.
 	AtAsn bool `protobuf:"varint,30,opt,name=at_asn,json=atAsn,proto3" json:"at_asn,omitempty"`
-	// It was undone as another event's end took its paths home. The fault may last, on a detour that no probe takes now.
+	// It was undone as its paths took a way that avoids its place. The fault may last, where no probe passes now.
 	RepairUnseen  bool `protobuf:"varint,31,opt,name=repair_unseen,json=repairUnseen,proto3" json:"repair_unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -873,7 +873,7 @@ components:
         repair_unseen:
           type: boolean
           title: repair_unseen
-          description: It was undone as another event's end took its paths home. The fault may last, on a detour that no probe takes now.
+          description: It was undone as its paths took a way that avoids its place. The fault may last, where no probe passes now.
       title: Event
       additionalProperties: false
       description: Event is one routing event. The counts are those of its latest round.

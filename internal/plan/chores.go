@@ -215,7 +215,7 @@ func (p *Planner) nextChore(now route.Time, v *vantage) (task, bool) {
 		if !p.mayProbe(v, t.dest) {
 			continue
 		}
-		if p.book(now, pace.Idle, p.evenRate()/2, hops...) {
+		if p.book(now, pace.Idle, p.rate(p.cap.Share)/2, hops...) {
 			if t.kind != probe.Check {
 				t.done = v.noteProgress(t.dest)
 			}

@@ -92,14 +92,13 @@ func (a *account) backOn(now route.Time, home, r route.Route) bool {
 	})
 }
 
-// backOffSite reports whether a path that the event has at none of its sites is on its old route again.
-func (a *account) backOffSite(now route.Time, d routeset.Dest, r route.Route) bool {
-	e, l := a.e, a.e.ledger()
-	if l == nil || r.Stop.Broken() || !a.shown.Contains(uint32(d)) {
+// backAsBefore reports whether a path that was proved to have moved is on its old route again.
+func (a *account) backAsBefore(now route.Time, d routeset.Dest, r route.Route) bool {
+	if r.Stop.Broken() || !a.shown.Contains(uint32(d)) {
 		return false
 	}
-	before := e.p.state.Before(l, a.v.VantagePoint, d)
-	return len(before.Hops) > 0 && !e.atSite(before) && !e.onDetour(r) && len(e.p.zones(now, a.v, before, r)) == 0
+	before := a.oldRoute(d)
+	return len(before.Hops) > 0 && !a.e.onDetour(r) && len(a.e.p.zones(now, a.v, before, r)) == 0
 }
 
 // lookInDrought has a path traced, if no look has given a vote for long. Events that share their paths may each be waiting

@@ -54,7 +54,7 @@ func (e *dossier) pollHosts(now route.Time) {
 		h.polled = now
 		e.findHosts()
 	} else if e.stirring(now) {
-		h.polled, h.Ending = now, e.endsWithHost(now)
+		h.polled, h.Ending = now, e.endsWithHost(now) || 2*e.panel.bypasses > e.panel.returns
 	}
 	e.untold = e.untold || h.Hosting != was
 }
@@ -76,6 +76,33 @@ func (e *dossier) endsWithHost(now route.Time) bool {
 
 // sawRepair reports whether a fair share of the returning paths came back through the event's own fault.
 func (e *dossier) sawRepair() bool { return 4*e.panel.witnesses > e.panel.returns }
+
+// notePassage counts a trace that gets through, by whether it does so at the first hop that the event had cost its path.
+func (a *account) notePassage(d routeset.Dest, t *route.Trace) {
+	e, was := a.e, a.oldRoute(d)
+	lost := slices.IndexFunc(was.Hops, func(h route.Addr) bool { return e.left[h] > e.joined[h] })
+	if lost < 0 || t.Route.Stop.Broken() || !a.cost(d, was.Hops[lost]) {
+		return
+	}
+	switch at := slices.Index(t.Route.Hops, was.Hops[lost]); {
+	case at < 0 && e.onlyCuts() && slices.ContainsFunc(route.Moves(was, t.Route), func(z route.Zone) bool {
+		return slices.Contains(z.Old, was.Hops[lost]) && len(z.Joined()) > 0
+	}):
+		e.panel.bypasses++
+	case at >= 0 && (at >= len(t.Details) || !t.Details[at].Carried) && a.holds(d, t.Route):
+		e.panel.witnesses++
+	}
+}
+
+// cost reports whether the event took a path off a hop, and no other had as it began. A return there is then its own repair.
+func (a *account) cost(d routeset.Dest, hop route.Addr) bool {
+	e := a.e
+	had := func(o *dossier) bool {
+		return o.Opened != 0 && o.Began < e.Began && (!o.over || o.Closed > e.Began) && o.left[hop] > o.joined[hop] &&
+			o.ledger().Account(a.v.VantagePoint).State(d).Reported() && o.atSite(a.oldRoute(d))
+	}
+	return e.left[hop] > 0 && !slices.ContainsFunc(e.p.ended, had) && !slices.ContainsFunc(e.p.dossiers, had)
+}
 
 func (e *dossier) findHosts() {
 	var largest *dossier

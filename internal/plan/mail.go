@@ -85,7 +85,7 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 			r.Tallies, m.tallied[e.ID] = append(r.Tallies, e.tally()), true
 		}
 	}
-	if !p.state.Follows(roster.SecondVersion) {
+	if r.Upgraded = p.state.Follows(roster.SecondVersion); !r.Upgraded {
 		r.KeepToFirstVersion()
 	}
 	return &r

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -26,12 +27,28 @@ func (e *dossier) onlyPasses(was, r route.Route) bool {
 // mayBeDown reports whether a hop has been silent since the event rerouted its paths, and should answer once they are back.
 func (e *dossier) mayBeDown(hop route.Addr) bool {
 	heard := e.p.heard(hop)
-	return heard != 0 && heard <= e.Began && !e.onlyCuts() && len(e.hostsAt(hop)) == 0
+	answered := heard != 0 || slices.ContainsFunc(e.inquiries, func(q *inquiry) bool { return slices.Contains(q.Rivals, hop) })
+	return answered && heard <= e.Began && !e.onlyCuts() && len(e.hostsAt(hop)) == 0
 }
 
 func (a *account) onlyPasses(d routeset.Dest, r route.Route) bool {
-	l := a.e.ledger()
-	return l != nil && a.e.onlyPasses(a.e.p.state.Before(l, a.v.VantagePoint, d), r)
+	return a.e.ledger() != nil && a.e.onlyPasses(a.oldRoute(d), r)
+}
+
+// oldRoute returns a path's route from before the round, or none if that has no ledger yet.
+func (a *account) oldRoute(d routeset.Dest) (r route.Route) {
+	if l := a.e.ledger(); l != nil {
+		r = a.e.p.state.Before(l, a.v.VantagePoint, d)
+	}
+	return r
+}
+
+// detouredTo reports whether a route comes to a site's hop by one of the event's detours.
+// Where paths only gained hops, or lost silent ones, the site is a hop that they have crossed all along.
+func (a *account) detouredTo(d routeset.Dest, cell cause.Cell, r route.Route) bool {
+	return slices.ContainsFunc(route.Moves(a.oldRoute(d), r), func(z route.Zone) bool {
+		return z.Join == cell.Hop && slices.ContainsFunc(z.Joined(), func(h route.Addr) bool { return a.e.joined[h] > a.e.left[h] })
+	})
 }
 
 // vouchLife is how long one trace speaks for the checks that find paths at a site again.
@@ -43,7 +60,7 @@ func (t *part) foundAtSite(now route.Time, d routeset.Dest) {
 	back := func(now route.Time) {
 		t.q.regained = now
 		e.looked(now, true)
-		if i, member := t.find(d); member && e.left[t.before(i).At(telling(t.q.Cell, t.before(i)))] > 0 {
+		if i, member := t.find(d); member && t.cost(d, t.before(i).At(telling(t.q.Cell, t.before(i)))) {
 			e.panel.witnesses++
 		}
 	}

@@ -32,6 +32,10 @@ func TestALinkIsNotMendedByALaterDetourThroughItsSite(t *testing.T) {
 // The site is one of the two hops that the paths left, and it is the other that has failed.
 func TestAThirdWayThroughASiteIsNoRepair(t *testing.T) { takeThirdWay(t, func(*world) {}) }
 
+func TestAThirdWayThroughASiteIsNoRepairAfterAnElection(t *testing.T) {
+	takeThirdWay(t, (*world).elect)
+}
+
 func takeThirdWay(t *testing.T, meanwhile func(*world)) {
 	t.Parallel()
 	for s := (setup{dests: 400}); s.plan.Seed < 30; s.plan.Seed++ {

@@ -9,11 +9,6 @@ import (
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
-// A new leader cannot tell a hop that has fallen silent from one that only stale imports had.
-func TestAThirdWayThroughASiteIsNoRepairAfterAnElection(t *testing.T) {
-	takeThirdWay(t, (*world).elect)
-}
-
 func TestAThirdWayThatALinksRepairTakesForSecondsIsNoEvent(t *testing.T) {
 	play(t, setup{dests: 400}, func(w *world) {
 		w.westEvent()
@@ -37,3 +32,6 @@ func TestALinkIsSeenMendedThoughALaterChangeKeepsItsPathsAway(t *testing.T) {
 		w.awaitStatus(40*second, id, event.Undone)
 	})
 }
+
+// The site lies beyond the hole, and checks find the paths there at their old TTL. So none is traced.
+func TestAnOutageThatPathsGetRoundByAsManyHopsIsNotCalledMended(t *testing.T) { bypassHole(t, "d1") }

@@ -28,3 +28,19 @@ func TestAFewUnprobedPathsThatARepairLeavesOnTheDetourAreNeverCurrentOnTheirOldR
 		})
 	})
 }
+
+// Three of the sixteen shards have all the paths, and one router must answer for each.
+func TestShardsWithoutVantagePointsLeaveTheirPartOfTheCapToTheChecksAfterAnUndo(t *testing.T) {
+	play(t, setup{dests: 6000, budget: 1000, shards: 16}, func(w *world) {
+		w.run(warmUp)
+		mend := w.failWest()
+		id := w.awaitEvent(20*second, 1)
+		w.awaitReach(10*second, id, west)
+		mend()
+		w.awaitStatus(20*second, id, event.Undone)
+		w.run(100 * second)
+		if p, waits := w.first(func(p path) bool { return !w.current(p) }); waits {
+			w.Fatalf("%v is not current\n%s", p, w.story(p))
+		}
+	})
+}

@@ -12,4 +12,22 @@
 
 **Measured** on 80 paired seeds of `n-healed-black-hole.yaml`, from 200000: runs with a wrong mark went from 47 to 23, and with a false undo from 2 to 1. It costs no probes.
 
-**Left.** Returns that only traces have shown are no witnesses. A second event of one cause, on the first one's passing detour, cannot be told from a fault there.
+## Traces, and the lesser shards
+
+**Causes.** Only checks were witnesses, though a path that has changed length is asked by a trace. And the mark went by a majority of the shards, though any path that gets through shows the repair.
+
+**Fix.** A trace is a witness if it crosses a site and the first hop that the event had cost its path. No round is marked if shards with a tenth of its paths have witnesses.
+A hop that an earlier event had taken the same path off is no witness, since that one's repair brings the path back there.
+
+**Tests.** `TestARepairThatOnlyTracesShowIsSeenThoughItsHostHasJustEnded` and `TestARepairIsSeenIfOnlyTheLesserShardGetsThroughIt`.
+
+| 60 seeds of `n-healed-black-hole.yaml`, from 200000 | Runs with a wrong mark, and cases | False undos |
+|---|---|---|
+| Before | 14, 18 | 1 |
+| Traces as witnesses, with [the fixes to false undos](undone-without-a-return.md) | 14, 17 | 0 |
+| And the lesser shards, with no witness at a hop that an earlier event took any path off (dropped) | 14, 16 | 0 |
+| The same, path by path | 9, 10 | 0 |
+
+The causes were found on these seeds. It costs no probes.
+
+**Left.** A second event of one cause, on the first one's passing detour, cannot be told from a fault there.

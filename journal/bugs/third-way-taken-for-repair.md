@@ -12,6 +12,6 @@
 
 **Cost.** A repair that renumbers such a hop leaves the event open, as one that renumbered the site already did.
 
-**Left.** A new leader has heard no hop from before. Counting hops that were never heard would let a stale import keep an event open.
+**After an election** the new leader has heard no hop from before. Counting hops that were never heard would let a stale import keep an event open, so [the site now lists those that were](undone-without-a-return.md).
 
 **What failed.** An outage also closes if its paths get past the site and are dropped further on. Asking for a trace that gets through did not keep it open in a story, and was taken out: the first fault is then really mended.

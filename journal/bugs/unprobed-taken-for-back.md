@@ -12,7 +12,7 @@ The checks get at most a tenth of the budget, after all other chores, or there w
 **Tests.** `TestAfterADetourAnUnprobedPathIsCurrentOnlyOnceItsSiteAnswers` and `TestAFewUnprobedPathsThatARepairLeavesOnTheDetourAreNeverCurrentOnTheirOldRoutes`.
 
 **Cost.** All those checks ask one router, and chores may use under 200 a second of the default `hop_cap`. By that arithmetic, the 3 million paths of `core-link.yaml` take over four hours to be current again.
-Each shard gets an even part of that, so a cluster with fewer vantage points than shards is slower still. On real servers, an independent model saw 6,800 of 16,000 routes not current after three minutes.
+At first each shard got an even part of that, [which slowed small clusters](idle-shards-keep-the-cap.md).
 In 80 paired runs of `n-healed-black-hole.yaml`, where most paths are traced anyway, true routes that were not current went from 23.4% to 23.5%. In [67 drawn runs](../undo-and-repair.md#a-third-pass), with other fixes, they went from 20.7% to 26.4%.
 It begins at cluster version 2, whose checkpoints hold the sites with each such batch.
 

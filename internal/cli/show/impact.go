@@ -124,7 +124,7 @@ func Unmended(e *api.Event) string {
 	if !e.GetRepairUnseen() {
 		return ""
 	}
-	return " (its paths went home as another event ended, so its own fault may last)"
+	return " (its paths now avoid its place, so its own fault may last)"
 }
 
 // GivenUp reports whether an event settled before its time, since its paths were removed, lost or another event's.

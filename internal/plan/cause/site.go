@@ -86,6 +86,8 @@ type Site struct {
 	Implied bool `cbor:"12,keyasint,omitempty"`
 	// Scattered says that few of its paths have moved, and that nothing tells them from the rest. Each waits for its own probe.
 	Scattered bool `cbor:"13,keyasint,omitempty"`
+	// Rivals are the other hops that had answered, and that its roll call found emptied. Any of them may be the one that has failed.
+	Rivals []route.Addr `cbor:"14,keyasint,omitempty"`
 	// Keys are the marks that best explain its changes. They are replaced, never modified.
 	Keys []Key `cbor:"11,keyasint,omitempty"`
 }

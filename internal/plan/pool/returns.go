@@ -22,8 +22,8 @@ type returns struct {
 
 // spell is the latest time in which paths kept being found back.
 type spell struct {
-	from, to route.Time
-	looks    int
+	from, to    route.Time
+	looks, back int
 	// broad says that a third were at once, which is more than a balancer or a wrong inference brings back.
 	broad bool
 }
@@ -54,6 +54,7 @@ func (r *returns) add(now route.Time, shard, back, away int) {
 		r.run = 0
 	}
 	r.back, r.all, r.spell.looks = r.back+back, r.all+back+away, r.spell.looks+back+away
+	r.spell.back += back
 	for i := range back + away {
 		r.looks = append(r.looks, look{now, shard, i < back})
 	}

@@ -5,7 +5,7 @@ func (r *Report) KeepToFirstVersion() {
 	r.Resting = 0
 	for i := range r.Tallies {
 		t := &r.Tallies[i]
-		t.Removed = false
+		t.Removed, t.Hosting.Mended = false, false
 		for j := range t.Sites {
 			t.Sites[j].Regained = 0
 		}

@@ -102,7 +102,7 @@ type Event struct {
 	Cause  Cause   `cbor:"25,keyasint,omitempty"`
 	// Background marks a small change near the edge.
 	Background bool `cbor:"26,keyasint,omitempty"`
-	// RepairUnseen says that it was undone as another event's end took its paths home, so that its own fault may last.
+	// RepairUnseen says that it was undone as its paths took a way that avoids its place, so that its own fault may last.
 	RepairUnseen bool `cbor:"31,keyasint,omitempty"`
 	// Evidence is the pool's note to its successor. Nobody else reads it.
 	Evidence []byte `cbor:"27,keyasint,omitempty"`
