@@ -77,20 +77,36 @@ func (e *dossier) endsWithHost(now route.Time) bool {
 // sawRepair reports whether a fair share of the returning paths came back through the event's own fault.
 func (e *dossier) sawRepair() bool { return 4*e.panel.witnesses > e.panel.returns }
 
+// firstLost returns the first hop of a route that the event has taken paths off, or Silent.
+func (e *dossier) firstLost(was route.Route) route.Addr {
+	for _, hop := range was.Hops {
+		if e.left[hop] > e.joined[hop] {
+			return hop
+		}
+	}
+	return route.Silent
+}
+
 // notePassage counts a trace that gets through, by whether it does so at the first hop that the event had cost its path.
 func (a *account) notePassage(d routeset.Dest, t *route.Trace) {
 	e, was := a.e, a.oldRoute(d)
-	lost := slices.IndexFunc(was.Hops, func(h route.Addr) bool { return e.left[h] > e.joined[h] })
-	if lost < 0 || t.Route.Stop.Broken() || !a.cost(d, was.Hops[lost]) {
+	lost := e.firstLost(was)
+	if t.Route.Stop.Broken() || !a.cost(d, lost) {
 		return
 	}
-	switch at := slices.Index(t.Route.Hops, was.Hops[lost]); {
-	case at < 0 && e.onlyCuts() && slices.ContainsFunc(route.Moves(was, t.Route), func(z route.Zone) bool {
-		return slices.Contains(z.Old, was.Hops[lost]) && len(z.Joined()) > 0
-	}):
+	replaces := func(z route.Zone) bool { return slices.Contains(z.Old, lost) && len(z.Joined()) > 0 }
+	switch at := slices.Index(t.Route.Hops, lost); {
+	case at < 0 && e.onlyCuts() && slices.ContainsFunc(route.Moves(was, t.Route), replaces):
 		e.panel.bypasses++
 	case at >= 0 && (at >= len(t.Details) || !t.Details[at].Carried) && a.holds(d, t.Route):
 		e.panel.witnesses++
+	}
+}
+
+// noteWitness counts a check that found a path at a hop again. One beyond a cut shows no repair while paths are traced round that.
+func (a *account) noteWitness(d routeset.Dest, hop route.Addr) {
+	if panel := &a.e.panel; a.cost(d, hop) && (panel.bypasses <= panel.witnesses || hop == a.e.firstLost(a.oldRoute(d))) {
+		panel.witnesses++
 	}
 }
 

@@ -60,8 +60,8 @@ func (t *part) foundAtSite(now route.Time, d routeset.Dest) {
 	back := func(now route.Time) {
 		t.q.regained = now
 		e.looked(now, true)
-		if i, member := t.find(d); member && t.cost(d, t.before(i).At(telling(t.q.Cell, t.before(i)))) {
-			e.panel.witnesses++
+		if i, member := t.find(d); member {
+			t.noteWitness(d, t.before(i).At(telling(t.q.Cell, t.before(i))))
 		}
 	}
 	if now.Sub(e.panel.vouched) < vouchLife || e.Status == event.Forming || e.onlyCuts() {

@@ -71,7 +71,7 @@ func (p *Pool) wentHome(now route.Time, f *file) bool {
 	hosted, slow := f.hosted()
 	// Where traces are scarce, the last few decide once it can wait no longer.
 	atLast := now.Sub(f.founded) >= homeward && f.homing.run >= 3
-	return hosted && (f.homing.refuted(now) || atLast) || slow && p.echoed(f)
+	return hosted && (f.homing.refuted(now) || atLast) || (slow || f.cuts()) && p.echoed(f)
 }
 
 // mayGoHome reports whether it is too soon to say that an event's paths are not on their way home from its hosts.
