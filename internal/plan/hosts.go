@@ -103,9 +103,10 @@ func (a *account) notePassage(d routeset.Dest, t *route.Trace) {
 	}
 }
 
-// noteWitness counts a check that found a path at a hop again. One beyond a cut shows no repair while paths are traced round that.
+// noteWitness counts a check that found a path at a hop again. A way round a cut may lead to the hops beyond it too,
+// so those count only once paths have been seen to get through.
 func (a *account) noteWitness(d routeset.Dest, hop route.Addr) {
-	if panel := &a.e.panel; a.cost(d, hop) && (panel.bypasses <= panel.witnesses || hop == a.e.firstLost(a.oldRoute(d))) {
+	if panel := &a.e.panel; a.cost(d, hop) && (!a.e.cuts() || panel.witnesses > panel.bypasses || hop == a.e.firstLost(a.oldRoute(d))) {
 		panel.witnesses++
 	}
 }
