@@ -18,6 +18,7 @@
 
 **Fix.** A trace is a witness if it crosses a site and the first hop that the event had cost its path. No round is marked if shards with a tenth of its paths have witnesses.
 A hop that an earlier event had taken the same path off is no witness, since that one's repair brings the path back there.
+Nor is a check beyond a cut, until paths have been seen to get through. Without that rule, seed 200019 had a false undo.
 
 **Tests.** `TestARepairThatOnlyTracesShowIsSeenThoughItsHostHasJustEnded` and `TestARepairIsSeenIfOnlyTheLesserShardGetsThroughIt`.
 
@@ -27,6 +28,7 @@ A hop that an earlier event had taken the same path off is no witness, since tha
 | Traces as witnesses, with [the fixes to false undos](undone-without-a-return.md) | 14, 17 | 0 |
 | And the lesser shards, with no witness at a hop that an earlier event took any path off (dropped) | 14, 16 | 0 |
 | The same, path by path | 9, 10 | 0 |
+| And checks beyond a cut, with other fixes that change which probes are sent | 8, 8 | 2 |
 
 The causes were found on these seeds. It costs no probes.
 
