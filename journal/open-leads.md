@@ -5,7 +5,6 @@ Faults that independent models saw while testing format 3, and that have neither
 **Promises**, at commit b626ec7b. None has been traced.
 - `bench` counts two requests on either side of an undo as a repeat, if a failover lies between. The lists of alerts and windows [may still repeat a trace](bugs/traces-repeated-across-failovers.md) that was stored over 2 s late.
 - `bench scenarios/failover.yaml` failed in 3 runs of 3, with [2 to 13 `reissued_probes`](cost-of-the-fixes.md). It has had no sound run since three causes were fixed.
-- On seed 5630 of the simulation's `members`, a server that is being removed calls a shard lost too early, just after two others crash. Seeds 8270 and 9790 of `newcomers` fail too. Seeds move with the code.
 
 **Delay**
 - In four recorded runs, a slow link was guessed two links from the true one, which is more than "on or near".
@@ -30,7 +29,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
 
 **Tests**
-- Simulated servers share the cluster's clock at cluster version 1 too, unlike real ones. No test fails without `ledElsewhere`.
+- Simulated servers share the cluster's clock at cluster version 1 too, unlike real ones.
 - `TestReadsAboutPathsFindTheServersThatHoldThem` failed once under the race detector at a load of 146, and not in 80 more runs. By reading, its client shunned a server until three checks in a row were quick. Each try now has a new client.
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.

@@ -161,7 +161,7 @@ func submit(m *member, t *term, entry any, then onApply) (*replica.Proposal, err
 		return nil, errNotProposed
 	}
 	if e, ok := entry.(*shard.Entry); ok {
-		e.Version = m.all.node.Version()
+		e.SetVersion(m.all.node.Version())
 	}
 	data, err := codec.Marshal(entry)
 	if err != nil {

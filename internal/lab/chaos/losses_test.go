@@ -116,13 +116,19 @@ func TestEachLossIsAcceptedByItself(t *testing.T) {
 }
 
 func TestATornCopyIsNotTakenForTheBest(t *testing.T) {
-	s := busy(t, 7, 3)
+	s, whole, _ := wholeAndTorn(t)
+	s.wantLost("the best one left, on " + whole.name)
+}
+
+// wholeAndTorn leaves of a shard only an old copy, and a later one that is torn.
+func wholeAndTorn(t *testing.T) (s script, whole, torn *server) {
+	s = busy(t, 7, 3)
 	s.copyDisk()
 	s.runFor(2 * time.Second)
 	s.copyDisk()
 	s.runFor(3 * time.Second)
 	victims := s.ruin(1)
-	whole, torn := victims[0], victims[1]
+	whole, torn = victims[0], victims[1]
 	whole.disk, torn.disk = whole.copies[0], torn.copies[1]
 	// The later copy becomes a snapshot whose rows were read far past the end of its log.
 	record, err := store.ReadReplica(torn.disk, 1)
@@ -133,7 +139,7 @@ func TestATornCopyIsNotTakenForTheBest(t *testing.T) {
 	whole.start()
 	torn.start()
 	s.wipe(victims[2:])
-	s.wantLost("the best one left, on " + whole.name)
+	return s, whole, torn
 }
 
 func TestTheLastCopyOfAShardThatMovedAwayIsKept(t *testing.T) {
@@ -218,5 +224,35 @@ func TestALeaverThatOneServerCannotHearIsNotGone(t *testing.T) {
 		s.net.censor = nil
 		s.settle()
 		s.end()
+	}
+}
+
+func TestOnlyAReportOfALeaversLastRunPutsOffTheLoss(t *testing.T) {
+	for _, restarted := range []bool{true, false} {
+		s := busy(t, 3, 1)
+		leaver := s.leaders(1)[0].server
+		listener := s.servers[(slices.Index(s.servers, leaver)+1)%3]
+		sender, held := leaver.life, (*core.Packet)(nil)
+		s.net.censor = func(from, to *server, p *core.Packet) bool {
+			if held == nil && from == leaver && to == listener && p.Report != nil {
+				held = recoded(p)
+			}
+			return true
+		}
+		if s.runFor(time.Second); restarted {
+			leaver.crash()
+			leaver.start()
+			s.runFor(3 * time.Second)
+		}
+		leaver.crash()
+		leaver.removed = true
+		s.enrolSoon()
+		s.runFor(4 * time.Second)
+		listener.life.node.Receive(held)
+		listener.life.heardReport(sender, held, 0)
+		s.runFor(8 * time.Second)
+		if lost := listener.life.node.Lost(1); (lost != "") != restarted || len(s.result.Broken) > 0 {
+			t.Errorf("with a later run %v, it says %q: %v", restarted, lost, s.result)
+		}
 	}
 }

@@ -58,8 +58,9 @@ type life struct {
 	clock    *lease.Clock
 	// catalogRead is when its copy of the catalog was last up to date.
 	catalogRead horizon.Latest
-	// reports holds when each server's came.
-	reports map[*server][]time.Duration
+	// reports holds when each server's came, and reporters when the latest of its runs that sent one began.
+	reports   map[*server][]time.Duration
+	reporters map[*server]time.Duration
 
 	// slowUntil is when the last write that a fault has slowed will end.
 	slowUntil       time.Duration
@@ -104,7 +105,7 @@ func (s *server) start() {
 			peers[other.name] = other.name
 		}
 	}
-	l := &life{server: s, born: sim.now, reach: reach.New(roster.IDOf(s.name)), reports: map[*server][]time.Duration{}}
+	l := &life{server: s, born: sim.now, reach: reach.New(roster.IDOf(s.name)), reports: map[*server][]time.Duration{}, reporters: map[*server]time.Duration{}}
 	l.clock = lease.NewClock(dawn.Add(sim.now+s.clockStep), l.mono())
 	l.node, err = core.Open(core.Config{
 		Name: s.name, Peers: peers, Shards: sim.firstShards, Replicas: sim.replicas, Seed: sim.rand.Uint64(), Limits: sim.limits, Log: s.logger(),
@@ -188,7 +189,7 @@ func (l *life) flush() {
 		post(&l.sim.net, &l.host, &to.host, p, func(p *core.Packet) {
 			to.life.node.Receive(p)
 			if p.Report != nil {
-				to.life.heardReport(l.server, p, reached)
+				to.life.heardReport(l, p, reached)
 			}
 			to.life.flushSoon()
 		})
@@ -207,8 +208,12 @@ func (l *life) flush() {
 }
 
 // heardReport takes what a real link carries beside a member's report: its reading of the cluster's clock.
-func (l *life) heardReport(from *server, p *core.Packet, reached route.Time) {
-	if l.reports[from] = append(l.reports[from], l.sim.now); slices.Contains(l.node.Roster().Staying(), p.From) && l.node.Joined(p.Cluster) {
+func (l *life) heardReport(from *life, p *core.Packet, reached route.Time) {
+	// A straggler from a run that is known to have ended is no sign of life.
+	if from.born >= l.reporters[from.server] {
+		l.reports[from.server], l.reporters[from.server] = append(l.reports[from.server], l.sim.now), from.born
+	}
+	if slices.Contains(l.node.Roster().Staying(), p.From) && l.node.Joined(p.Cluster) {
 		l.clock.Witness(l.mono(), reached)
 	}
 }

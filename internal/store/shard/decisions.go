@@ -49,6 +49,9 @@ type EventUpdate struct {
 	Moves   []Move          `cbor:"6,keyasint,omitempty"`
 	// Audit replaces the earlier one, unless it is nil.
 	Audit *ledger.Audit `cbor:"60,keyasint,omitempty"`
+	// Followed has the leads that this update adds to Leads. Routes through them may have been stored since their paths were listed.
+	// It needs the second cluster version.
+	Followed []event.Lead `cbor:"84,keyasint,omitempty"`
 	// Crossed has the leads of a round that is about to close. Traces through them may have been saved since its paths were listed.
 	Crossed []event.Lead `cbor:"52,keyasint,omitempty"`
 	// Close is Undone, Settled or Merged to close the ledger after the moves.
@@ -156,6 +159,9 @@ func (a *applier) update(u *EventUpdate) {
 			a.label(l, vp, m.Paths, m.To)
 			l.noteSuspicion(vp, m)
 		}
+	}
+	for _, lead := range u.Followed {
+		a.listOverlooked(l, lead)
 	}
 	for _, lead := range u.Crossed {
 		a.listTraced(l, lead)

@@ -97,7 +97,7 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 		}
 		a.writeRow(vp, d, r)
 	}
-	if held == nil && !r.Mixed && a.Follows(roster.SecondVersion) {
+	if (held == nil || r.follows(held)) && !r.Mixed && a.Follows(roster.SecondVersion) {
 		a.listLate(vp, d, r.Route, r.At)
 	}
 }

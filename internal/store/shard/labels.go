@@ -144,6 +144,29 @@ func (a *applier) listLate(vp *VantagePoint, d routeset.Dest, r route.Route, tra
 	}
 }
 
+// listOverlooked is listLate for the routes that were stored before the round had a lead's site, but after the planner had listed its paths.
+func (a *applier) listOverlooked(l *EventLedger, lead event.Lead) {
+	for _, vp := range a.vps {
+		if lead.Only != "" && lead.Only != vp.Name {
+			continue
+		}
+		paths := routeset.Bitmap(vp.Routes.ThroughOverlay(lead.Hop))
+		if vp.Discovered >= l.began { // an import goes into the tree at once
+			paths = vp.Routes.Through(lead.Hop)
+		}
+		if paths.IsEmpty() {
+			continue
+		}
+		late := roaring.New()
+		for d := range routeset.Dests(roaring.AndNot(paths, l.Account(vp).In())) {
+			if measured, _ := vp.Routes.Times(d); measured < l.began {
+				late.Add(uint32(d))
+			}
+		}
+		a.move(l, vp, late, ledger.Superseded)
+	}
+}
+
 // convergedAfter is how long after a round's first sign its routers are taken to have switched.
 const convergedAfter = 40 * time.Second
 

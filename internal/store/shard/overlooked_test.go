@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"testing"
+
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+)
+
+func TestAnImportGetsItsStateWhetherItComesBeforeOrAfterTheListing(t *testing.T) {
+	records := Entry{Now: second(12), Records: []route.Record{
+		record("vp", "A B C y", -30), record("vp", "A B v", -30), record("other", "A B C x", -30), record("other", "A w", -30),
+	}}
+	for _, importFirst := range []bool{true, false} {
+		f := newFixture(t)
+		f.loadAt(longBefore, "vp", "A B C x", "A v")
+		listing := Entry{Now: second(12), Decisions: &Decisions{Events: []EventUpdate{{
+			ID: 1, Round: 1, Began: second(10), Left: reached("B").Hops, Moves: []Move{f.moves(ledger.Budget, "x")},
+			Leads: 1, Followed: []event.Lead{{Hop: addr("B")}},
+		}}}}
+		if importFirst {
+			f.apply(records)
+		}
+		if f.apply(listing); !importFirst {
+			f.apply(records)
+		}
+		own, other := f.Event(1).Account(f.VP("vp")), f.Event(1).Account(f.VP("other"))
+		f.want([]ledger.State{own.State(f.dest("x")), own.State(f.dest("y")), own.State(f.dest("v")), other.State(f.dest("x")), other.State(f.dest("w"))},
+			"[budget superseded superseded superseded none]")
+	}
+}
+
+func TestALocalLeadListsNoOtherVantagePointsImport(t *testing.T) {
+	f := newFixture(t)
+	f.apply(Entry{Now: second(12), Records: []route.Record{record("vp", "A B x", -30), record("other", "A B x", -30)}})
+	f.update(EventUpdate{ID: 1, Round: 1, Began: second(10), Leads: 1, Followed: []event.Lead{{Hop: addr("B"), Only: "vp"}}})
+	f.want(f.Event(1).Counts.Total(), "1")
+}
+
+func TestFollowedLeadsAreNotLoggedBeforeTheSecondVersion(t *testing.T) {
+	for version, want := range map[int]int{roster.FirstVersion: 0, roster.SecondVersion: 1} {
+		e := Entry{Decisions: &Decisions{Events: []EventUpdate{{Followed: []event.Lead{{Hop: addr("B")}}}}}}
+		if e.SetVersion(version); e.Version != version || len(e.Decisions.Events[0].Followed) != want {
+			t.Errorf("version %d logs %d and %+v", version, e.Version, e.Decisions)
+		}
+	}
+}
