@@ -152,7 +152,7 @@ type Staleness int32
 
 const (
 	Staleness_STALENESS_UNSPECIFIED Staleness = 0
-	// The vantage point has not been heard for 9 seconds, this server cannot yet tell that it has, or its prober cannot measure.
+	// The vantage point has not been heard for 5 seconds, this server cannot yet tell that it has, or its prober cannot measure.
 	Staleness_STALENESS_VANTAGE_POINT_UNHEARD Staleness = 1
 	// A probe on this path was answered by another hop than the route has.
 	Staleness_STALENESS_DOUBTED Staleness = 2

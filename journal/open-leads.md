@@ -23,9 +23,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - On a busy host, an alert called 10 paths slower (11 ms, up from 1) on a detour that adds no delay.
 
 **Recovery**
-- A prober that is started with a join token of another key forgets its good certificate before it has a new one, and then needs a new token. This is from reading the code.
 - A prober that had been frozen was once found dead, with no line in its log. Its exit status was not kept, and 24 more freezes did not repeat it. By reading, only a signal ends a prober without a word.
-- After a restore, a late prober brings back an exclusion that had been lifted. `status` says so. Letting the newest list overrule older ones is unsafe: after a second restore, the newest may be from a cluster that never heard of that exclusion.
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
 
 **Tests**

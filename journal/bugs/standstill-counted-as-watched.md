@@ -16,5 +16,4 @@ Both are the leader's choice among entries that every release applies alike.
 
 **Cost.** A call gains a field, which 0.3.0 ignores. A prober of that release can still lose an idle spell within a silence of under 9 s.
 
-**Still open,** as `current-in-short-silence`. Another model found untrue routes current for 0.2 s after a standstill of 8.5 s, where it had been 2.5 s. Until its next call is logged, a server cannot know that a prober was idle.
-Only a shorter limit on silence would close that. It was weighed and not built: every route would cease to be current in a slow failover, and the same limit decides which gaps a logged entry records. `TestNoRouteIsCurrentAfterAStandstillOfEightSeconds` shows it.
+**What remained** in a silence of under 9 s has [its own entry](current-in-short-silence.md).

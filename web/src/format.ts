@@ -75,7 +75,7 @@ export const movedStates = [PathState.CHANGED, PathState.INFERRED_CHANGED];
 
 export const whyStale: Record<Staleness, string> = {
   [Staleness.UNSPECIFIED]: "",
-  [Staleness.VANTAGE_POINT_UNHEARD]: "its vantage point has not been heard for 9 s",
+  [Staleness.VANTAGE_POINT_UNHEARD]: "its vantage point has not been heard for 5 s",
   [Staleness.DOUBTED]: "a probe was answered by another hop",
   [Staleness.SUSPECTED]: "an event or its undo may have moved it, and no trace has settled that yet",
   [Staleness.OUT_OF_TOUCH]: "its server has not heard of events for some seconds",

@@ -11,7 +11,7 @@ import (
 )
 
 var staleness = map[api.Staleness]string{
-	api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD: "its vantage point has not been heard for 9 s, or cannot measure",
+	api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD: "its vantage point has not been heard for 5 s, or cannot measure",
 	api.Staleness_STALENESS_PAUSED:                "probing is paused",
 	api.Staleness_STALENESS_EXCLUDED:              "its destination is excluded from probing",
 	api.Staleness_STALENESS_VANTAGE_POINT_IDLE:    "its vantage point is sending no probes",

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -22,6 +23,8 @@ type freshness struct {
 	state *shard.State
 	now   route.Time
 	rules *catalog.Rules
+	// A prober that was last heard at silentFrom, or before, may have become idle with no way to say so.
+	silentFrom route.Time
 	// adrift is set if this server or the shard's leader has lost touch with the catalog.
 	adrift bool
 	// unheeded are the events that have been revised since the shard's watermark.
@@ -31,6 +34,7 @@ type freshness struct {
 func (r *read) freshness(s *shard.State) freshness {
 	mark := s.Watermark()
 	f := freshness{state: s, now: r.store.Judged(r.index), adrift: r.store.CatalogAge() > oldestCatalog || mark != nil && mark.Adrift}
+	f.silentFrom = r.store.Now().Add(-probe.NoticeWithin)
 	r.store.Catalog(func(c *catalog.State) { f.rules = c.Rules() })
 	if mark != nil && !f.adrift {
 		r.store.Catalog(func(c *catalog.State) { f.unheeded = c.Events().Since(mark.Events) })
@@ -50,6 +54,8 @@ var stopped = map[watched.Reason]api.Staleness{
 // of returns why a path's route is not current, or zero if it is.
 func (f freshness) of(vp *shard.VantagePoint, d routeset.Dest) api.Staleness {
 	switch stale, side := vp.Staleness(d, f.now), vp.Stops.Side(f.state.Table().Addr(d)).Doing; {
+	case stale != shard.NoRoute && vp.Heard <= f.silentFrom:
+		return api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD
 	case stale != shard.Fresh:
 		return staleness[stale]
 	case f.rules.Pauses(vp.Name):

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -87,33 +88,34 @@ func Open(ctx context.Context, cfg Config) (*Identity, error) {
 		id.Net = link.New(nil, cfg.Dial)
 		return id, nil
 	}
-	if err := id.choosePin(&stored); err != nil {
+	foreign, err := id.choosePin(stored)
+	if err != nil {
 		return nil, err
 	}
 	id.Net = link.New(id.pin.TLS(), cfg.Dial)
 	id.Net.Transport = id
-	if stored.chain == nil {
-		return id, id.join(ctx, stored.key)
+	switch {
+	case stored.chain == nil:
+		return id, id.joinWithKeyIn(ctx, cfg.File)
+	case foreign: // the token may be the mistake, so the certificate stays until there is another
+		return id, id.joinWithKeyIn(ctx, cfg.File+".new")
 	}
 	return id, id.use(stored)
 }
 
-// choosePin goes by the token if there is one, and then forgets a certificate that is of another cluster.
-func (id *Identity) choosePin(stored *credentials) (err error) {
+// choosePin goes by the token if there is one, and reports whether the certificate is of another cluster.
+func (id *Identity) choosePin(stored credentials) (foreign bool, err error) {
 	if stored.chain != nil {
 		if id.pin, err = auth.PinOfChain(stored.chain); err != nil {
-			return fmt.Errorf("%s: %w", id.File, err)
+			return false, fmt.Errorf("%s: %w", id.File, err)
 		}
 	}
 	if id.JoinToken == "" {
-		return nil
+		return false, nil
 	}
-	pin, err := auth.PinOf(id.JoinToken)
-	if stored.chain != nil && pin != id.pin {
-		*stored = credentials{}
-	}
-	id.pin = pin
-	return err
+	own := id.pin
+	id.pin, err = auth.PinOf(id.JoinToken)
+	return stored.chain != nil && id.pin != own, err
 }
 
 func (id *Identity) use(c credentials) error {
@@ -138,17 +140,23 @@ func (id *Identity) RoundTrip(r *http.Request) (*http.Response, error) {
 	return id.connections.Load().Transport.RoundTrip(r)
 }
 
-// join enrols with key, or with a new one if that is nil.
+// joinWithKeyIn saves a first key beforehand, so that a crash does not leave the name taken by a key that nobody has.
+func (id *Identity) joinWithKeyIn(ctx context.Context, file string) error {
+	first, err := load(file)
+	if errors.Is(err, fs.ErrNotExist) {
+		first.key = auth.NewPrivateKey()
+		err = save(file, first)
+	}
+	if err == nil {
+		err = id.join(ctx, first.key)
+	}
+	if err != nil || file == id.File {
+		return err
+	}
+	return os.Remove(file)
+}
+
 func (id *Identity) join(ctx context.Context, key *ecdsa.PrivateKey) error {
-	if key == nil {
-		key = auth.NewPrivateKey()
-	}
-	// A first key is saved beforehand, so that a crash does not leave the name taken by a key that nobody has.
-	if id.cert.Load() == nil {
-		if err := save(id.File, credentials{key: key}); err != nil {
-			return err
-		}
-	}
 	public, err := x509.MarshalPKIXPublicKey(key.Public())
 	if err != nil {
 		return err
@@ -192,7 +200,7 @@ func (id *Identity) Keep(ctx context.Context) {
 func (id *Identity) renew(ctx context.Context) error {
 	reply, err := persist(ctx, id, id.Net, Renew, &struct{}{})
 	if connect.CodeOf(err) == connect.CodeUnauthenticated && id.JoinToken != "" {
-		return id.join(ctx, nil)
+		return id.join(ctx, auth.NewPrivateKey())
 	}
 	if err != nil {
 		return err

@@ -54,6 +54,10 @@ func newKey(t testing.TB) (key *auth.Key, file string) {
 
 func start(t *testing.T, servers int) secured {
 	t.Parallel()
+	return startAnother(t, servers)
+}
+
+func startAnother(t *testing.T, servers int) secured {
 	key, file := newKey(t)
 	return secured{servertest.Start(t, servers, server.Config{KeyFile: file, Shards: 1}), t, key}
 }
@@ -299,6 +303,33 @@ func TestANewKeyKeepsTheDataAndEndsAllCredentials(t *testing.T) {
 	}
 	if err := c.sync(must(c.enrol("ams", file, c.token("fleet", api.Role_ROLE_JOIN))).Net, "ams"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestATokenOfAnotherKeyDoesNotCostAProberItsCertificate(t *testing.T) {
+	home, other, file := start(t, 1), startAnother(t, 1), filepath.Join(t.TempDir(), "identity.pem")
+	must(home.enrol("ams", file, home.token("fleet", api.Role_ROLE_JOIN)))
+	if _, err := other.enrol("ams", file, other.token("only-lon", api.Role_ROLE_JOIN, "lon")); err == nil {
+		t.Fatal("it enrolled with another vantage point's token")
+	}
+	if err := home.sync(must(home.enrol("ams", file, "")).Net, "ams"); err != nil {
+		t.Error(err)
+	}
+
+	// It crashes once the other cluster has signed, and before it has saved that. Its name must not be taken by a key that is gone.
+	before, token := filepath.Join(t.TempDir(), "identity.pem"), other.token("fleet", api.Role_ROLE_JOIN)
+	for _, suffix := range []string{"", ".new"} {
+		if err := os.WriteFile(before+suffix, must(os.ReadFile(file+suffix)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, file := range []string{file, before} {
+		if err := other.sync(must(other.enrol("ams", file, token)).Net, "ams"); err != nil {
+			t.Error(err)
+		}
+		if left := must(os.ReadDir(filepath.Dir(file))); len(left) != 1 {
+			t.Errorf("it has left %v", left)
+		}
 	}
 }
 
