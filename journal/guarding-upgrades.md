@@ -41,4 +41,14 @@ Sending it early asks nothing of a peer. It is neither logged nor stored, and ca
 In `TestAnUpgradeFromTheLastReleaseRollsDuringAnEvent`, the release's own servers get such reports from one and then two new ones. They catch up, give the same answers and apply the log alike.
 That test removes no server. One of 0.3.0 can still give the early advice, as it always could.
 
-`Torn` and `EarlierRuns` are also sent at any version, and so reach the release's servers. Gating those was not tried.
+Four more fields are sent at any version. That is a cost against the rule, which we chose: a gate would only keep an old fault among servers that could do without it.
+In the release's source, each of their messages is a map in which the field's number is unused, and its one decoder passes over such numbers. A program built from that source read all five as today's code writes them.
+None is logged or stored. A server of 0.3.0 that passes such a message on drops the field, which is as if it had not been sent.
+
+| Field | From a server of 0.3.0, its absence means | Test |
+|---|---|---|
+| `Hears` | It withholds no verdict. A leader's own word still does | `TestAShardThatAnotherServerLeadsIsNotLost` |
+| `Torn` | Its torn copy can be [chosen over a whole one](bugs/loss-takes-torn-copy.md). Either release then finds that out from its own disk, and starts empty. So upgrade before `accept-loss` | `TestATornCopyThatIsNotReportedIsNeverServed` |
+| `EarlierRuns` | It vouches only for the run that it last knew, as ever. After a run that was cut short, the asker waits for the third server | `TestAWitnessThatTellsNoEarlierRunsVouchesForNoMore` |
+| A fork's `Level` | The fork is empty, and changes nothing. Each shard must prove for itself that the ways are equally long | Run once: the release's `Forks.Add` finds no news in one |
+| `Unrationed`, in a report of loss | Its shard's replies [clear no link](bugs/rations-pass-for-loss.md) | `TestReportsOfTheLastReleaseClearNoLossyLink` |
