@@ -1,7 +1,6 @@
 package prober
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -139,7 +138,7 @@ func (c *Core) applyPolicy(now lease.Mono) {
 	if policy.ExcludedAt != 0 || len(policy.Excluded) > 0 {
 		c.remembered.At, c.remembered.Excluded = policy.ExcludedAt, policy.Excluded
 	}
-	c.remembered.Restraints = cmp.Or(policy.Restraints, c.remembered.Restraints)
+	c.remembered.Restraints = c.remembered.Restraints.Under(policy)
 	c.excluded = &bart.Lite{}
 	for _, prefix := range policy.Excluded {
 		c.excluded.Insert(prefix)

@@ -32,6 +32,11 @@ func (r *relief) due(now Mono, fit bool) bool {
 	return r.refused
 }
 
+// forfeits reports whether a holder that died so soon after it got the lease must leave that to a standby, and not to its own next process.
+func (r *relief) forfeits(now Mono, lived time.Duration) bool {
+	return lived < firstPatience && now < r.offeredUntil
+}
+
 func (r *relief) handOver(now Mono) {
 	if r.refused {
 		r.handovers++

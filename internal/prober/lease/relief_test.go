@@ -67,3 +67,53 @@ func TestAHolderThatWasBrieflyBlindSoonRelievesABlindStandby(t *testing.T) {
 		t.Error("they may send for", got)
 	}
 }
+
+// restarting returns when a seat's processes, and a standby if there is one, may first send after 20 s. From then on each process lives and is down for the given times.
+func restarting(lives, down time.Duration, withStandby bool) (seat, standby Mono) {
+	const step, crash = 100 * time.Millisecond, 20 * time.Second
+	w := NewWarden("vp", &Record{}, 0, 1, 0)
+	first, second := NewHolder("vp", probe.Process{Nonce: 1, Seat: "a"}, 0), NewHolder("vp", probe.Process{Nonce: 2, Seat: "b"}, 0)
+	for now := step; now < 2*time.Minute; now += step {
+		call := func(h *Holder, sent *Mono) {
+			r := h.Request(now)
+			epoch, _ := w.Ask(now, start.Add(now), &r)
+			h.Accept(now, &probe.SyncReply{Nonce: r.Process.Nonce, Call: r.Call, Term: 1, Epoch: epoch, Policy: &probe.Policy{Version: 1}})
+			if now > crash && *sent == 0 && h.MaySend(now) {
+				*sent = now - crash
+			}
+		}
+		phase := (now - crash) % (down + lives)
+		if phase == down {
+			first = NewHolder("vp", probe.Process{Nonce: uint64(now), Seat: "a"}, 0)
+		}
+		if now < crash || phase >= down {
+			call(first, &seat)
+		}
+		if withStandby && now%time.Second == 0 {
+			call(second, &standby)
+		}
+	}
+	return seat, standby
+}
+
+func TestAHolderThatKeepsCrashingGivesWayToAStandby(t *testing.T) {
+	for _, lives := range []time.Duration{200 * time.Millisecond, 900 * time.Millisecond, 3 * time.Second} {
+		for _, down := range []time.Duration{100 * time.Millisecond, time.Second, 5 * time.Second} {
+			if _, standby := restarting(lives, down, true); standby == 0 || standby > 23*time.Second {
+				t.Errorf("beside one that lives %v and is down %v, the standby first may send after %v", lives, down, standby)
+			}
+		}
+	}
+}
+
+func TestAHolderThatRestartsOnceOrHasNoStandbyDoesNotWait(t *testing.T) {
+	if seat, standby := restarting(time.Hour, time.Second, true); seat != time.Second+Quiet || standby != 0 {
+		t.Errorf("after one restart, it may send after %v, and the standby after %v", seat, standby)
+	}
+	w := NewWarden("vp", &Record{}, 0, 1, 0)
+	for now := time.Second; now < 30*time.Second; now += time.Second {
+		if epoch, _ := w.Ask(now, start.Add(now), &probe.SyncRequest{Process: probe.Process{Nonce: uint64(now), Seat: "a"}}); epoch == 0 {
+			t.Fatal("with no standby, it is refused at", now)
+		}
+	}
+}

@@ -13,13 +13,15 @@ type Warden struct {
 	restore uint64
 	// renewed is no earlier than the making of any request that renewed the lease.
 	renewed Mono
+	// granted is when the holder got it. One from before this leader counts as having lasted.
+	granted Mono
 	relief  relief
 }
 
 // NewWarden starts from the record as it stands once the leader has applied all of its predecessors' entries.
 // Any of those may have renewed the lease a moment ago. The leader has that term, and restore is as in Grant.
 func NewWarden(vp route.VP, r *Record, now Mono, term probe.Term, restore uint64) *Warden {
-	return &Warden{latest: Grant{VP: vp, Epoch: r.Epoch, Process: r.Holder, Restore: r.Restore}, term: term, restore: restore, renewed: now}
+	return &Warden{latest: Grant{VP: vp, Epoch: r.Epoch, Process: r.Holder, Restore: r.Restore}, term: term, restore: restore, renewed: now, granted: now - firstPatience}
 }
 
 // Ask decides on a request. It returns the epoch that the caller holds, or zero, and a grant if that epoch is new.
@@ -40,8 +42,13 @@ func (w *Warden) Ask(now Mono, at route.Time, call *probe.SyncRequest) (probe.Ep
 			w.renewed = now
 			return held, nil
 		}
+	case held != 0 && p.Seat != "" && p.Seat == w.latest.Process.Seat: // its holder is dead
+		if w.relief.forfeits(now, w.renewed-w.granted) {
+			return 0, nil
+		}
+		free = true
 	default:
-		free = held == 0 || p.Seat != "" && p.Seat == w.latest.Process.Seat // its holder is dead
+		free = held == 0
 		if call.Problem == "" {
 			w.relief.offeredUntil = now + offerLasts
 		}
@@ -51,7 +58,7 @@ func (w *Warden) Ask(now Mono, at route.Time, call *probe.SyncRequest) (probe.Ep
 	}
 	// Epochs follow the clock so that a spool left from an earlier cluster cannot share a name with new batches.
 	grant := Grant{VP: w.latest.VP, Epoch: max(held+1, call.Epoch+1, probe.Epoch(max(at, 0))), Process: p, Restore: w.restore}
-	w.latest, w.renewed = grant, now
+	w.latest, w.granted, w.renewed = grant, now, now
 	w.relief.handOver(now)
 	return grant.Epoch, &grant
 }

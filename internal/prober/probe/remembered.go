@@ -33,6 +33,25 @@ type Restraint struct {
 	BudgetAt route.Time `cbor:"4,keyasint,omitempty"`
 }
 
+// Under returns what a prober remembers once it has a policy. One that names no restraints lifts none that has a date,
+// since its cluster may have been started empty by mistake. But the lifting of an undated one leaves no other trace than what is in force.
+func (r Restraints) Under(p Policy) Restraints {
+	switch {
+	case p.Version == 0:
+		return r
+	case p.Restraints != Restraints{}:
+		return p.Restraints
+	}
+	return Restraints{r.All.under(p), r.Own.under(p)}
+}
+
+func (r Restraint) under(p Policy) Restraint {
+	if r.Paused = r.Paused && (r.PausedAt != 0 || p.Paused); r.BudgetAt == 0 && r.Budget != p.Budget {
+		r.Budget = 0
+	}
+	return r
+}
+
 // Page returns one of the list's pages, which count from 1.
 func (r Remembered) Page(number int) *Remembered {
 	rest := r.Excluded[min((number-1)*rememberedPage, len(r.Excluded)):]
