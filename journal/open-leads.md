@@ -35,7 +35,7 @@ Faults that independent models saw while testing format 3, and that have neither
   Its port cannot have been given to another test or an outgoing connection: `loopback.Claim` holds it, below the kernel's range. A reading of the links and the handshake found no state that would last.
   Twelve more runs passed. With six at once on six busy cores, one failed before any restart: servers that were up lost their connections to missed pings, and elected again for a minute.
 - Under the race detector, at a load of over 100 on 32 cores, three tests failed once each. `TestEveryServerAnswersWithTheLatestWrite` had a read refused, and `TestAReadThatIsPassedOnIsRefusedForWantOfAQuorum` had no answer in 10 s.
-  `TestAFloodIsRefusedAndSparesTheRest` counted over 128 open streams. None was traced.
+  `TestAFloodIsRefusedAndSparesTheRest` counted over 128 open streams. None was traced. Each then passed 12 runs of 12 under the race detector, at a load of about 200.
 
 **From the eleventh independent check**
 - While one server was stopped in bursts, writes to the others failed or took over 1 s in 3 of 9 runs, against none before elections were made to wait under load.

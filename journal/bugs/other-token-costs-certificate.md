@@ -13,3 +13,6 @@
 **Cost.** After such a mistake, `identity.pem.new` stays behind, with a key that nobody has signed.
 
 **Not done.** Offering the old key to the new cluster needs no second file. But a cluster gets a new key when secrets may have leaked, and the prober's may be one of them.
+
+**The same mistake elsewhere.** A prober that enrolled again, as after a restore, saved no key beforehand. Another model showed that on a full disk it took its name with a key that it then lost.
+It now uses the same file, and so does not enrol until it has room (`TestAProberThatCannotSaveANewKeyDoesNotTakeItsNameWithIt`).

@@ -45,6 +45,8 @@ const (
 	renewEvery  = 24 * time.Hour
 	retryAfter  = 2 * time.Second
 	callTimeout = 10 * time.Second
+	// nextKey ends the name of the file in which a key waits that is to replace a certified one.
+	nextKey = ".new"
 )
 
 // Config says who enrols, and where.
@@ -98,7 +100,7 @@ func Open(ctx context.Context, cfg Config) (*Identity, error) {
 	case stored.chain == nil:
 		return id, id.joinWithKeyIn(ctx, cfg.File)
 	case foreign: // the token may be the mistake, so the certificate stays until there is another
-		return id, id.joinWithKeyIn(ctx, cfg.File+".new")
+		return id, id.joinWithKeyIn(ctx, cfg.File+nextKey)
 	}
 	return id, id.use(stored)
 }
@@ -200,7 +202,7 @@ func (id *Identity) Keep(ctx context.Context) {
 func (id *Identity) renew(ctx context.Context) error {
 	reply, err := persist(ctx, id, id.Net, Renew, &struct{}{})
 	if connect.CodeOf(err) == connect.CodeUnauthenticated && id.JoinToken != "" {
-		return id.join(ctx, auth.NewPrivateKey())
+		return id.joinWithKeyIn(ctx, id.File+nextKey)
 	}
 	if err != nil {
 		return err

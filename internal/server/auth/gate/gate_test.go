@@ -333,6 +333,28 @@ func TestATokenOfAnotherKeyDoesNotCostAProberItsCertificate(t *testing.T) {
 	}
 }
 
+func TestAProberThatCannotSaveANewKeyDoesNotTakeItsNameWithIt(t *testing.T) {
+	c, dir := start(t, 1), filepath.Join(t.TempDir(), "data")
+	file := filepath.Join(dir, "identity.pem")
+	must(0, os.Mkdir(dir, 0o700))
+	must(c.enrol("ams", file, c.token("fleet", api.Role_ROLE_JOIN)))
+	must(c.Client.RevokeProber(t.Context(), &api.RevokeRequest{Name: "ams"}))
+	id := must(c.enrol("ams", file, c.token("late", api.Role_ROLE_JOIN, "ams")))
+	running, stop := context.WithCancel(t.Context())
+	id.Log = slog.New(slog.NewTextHandler(stopper(stop), &slog.HandlerOptions{Level: slog.LevelError}))
+	must(0, os.RemoveAll(dir))
+	must(0, os.WriteFile(dir, nil, 0o600))
+	id.Keep(running) // until its first error
+	c.refused(c.sync(id.Net, "ams"), connect.CodeUnauthenticated, "revoked or replaced")
+}
+
+type stopper func()
+
+func (stop stopper) Write(line []byte) (int, error) {
+	stop()
+	return len(line), nil
+}
+
 // BenchmarkRead asks for a route from 16 clients at once.
 func BenchmarkRead(b *testing.B) {
 	_, file := newKey(b)
