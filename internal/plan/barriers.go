@@ -12,14 +12,15 @@ func (e *dossier) countBarrier(c *cause.Change) {
 }
 
 // bars reports whether a change was stopped by a router whose refusals can explain a fair share of the event's traces too.
+// Those on its other links count only if the event reports the path.
 func (e *dossier) bars(c *change) bool {
-	if len(c.zones) == 0 || !c.new.Stop.Broken() || !e.cuts() {
+	if len(c.zones) == 0 || !c.new.Stop.Broken() || e.over || !e.cuts() {
 		return false
 	}
 	own, ok := e.p.spell(c).Barrier()
-	alike := 0
+	alike, reported := 0, e.account(c.v).reported.Contains(uint32(c.dest))
 	for b, n := range e.barriers {
-		if b.Matches(own) || b == own && e.refused > 0 {
+		if router, link := b.Matches(own); link || router && reported || b == own && e.refused > 0 {
 			alike += n
 		}
 	}

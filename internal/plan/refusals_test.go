@@ -56,3 +56,19 @@ func TestARoutersRationedRefusalsAndSilencesAreOneOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestARoutersSecondCustomerThatFailsLaterHasItsOwnOutage(t *testing.T) {
+	for _, faults := range [][2]string{{"deny", "drop"}, {"drop", "deny"}, {"deny1", "drop"}, {"drop", "deny1"}, {"a2 deny1", "a2 deny1"}} {
+		t.Run(fmt.Sprint(faults), func(t *testing.T) {
+			layout := func(p path) string { return fmt.Sprintf("v-%s a1 a2 b-%d c-%[2]d", p.vp, p.dest/30) }
+			play(t, setup{layout: layout, dests: 150, budget: 60, shards: 2, discovered: true, noOrigins: true}, func(w *world) {
+				w.run(50 * second)
+				w.reroute(everywhere, "b-0", faults[0])
+				w.run(25 * second)
+				w.reroute(everywhere, "b-1", faults[1])
+				w.run(45 * second)
+				w.awaitReach(0, w.awaitEvent(0, 2), func(p path) bool { return p.dest/30 == 1 })
+			})
+		})
+	}
+}
