@@ -33,6 +33,8 @@ Ten replies to one and none to the other rule out a ration. The change is then s
 | Paths reported of 60, in one run on FRR | 12 | 60 |
 
 A contrast costs up to 32 probes, and a shard makes at most one in 2 s. Sightings and calls gain a field, from cluster version 2.
+In 80 pairs of drawn runs, with the fixes for [rationed outages](rationed-outage-pages-twice.md), false events stayed at 3 and 96% of events were detected. Runs with a late closing fell from 37 to 31.
+Those with a `false_unseen` rose from 11 to 17, and with a repair shown as an event from 5 to 7. Neither rise was traced.
 
 **Still open.** The other path must be in the same shard, so a hole of one vantage point can be missed, or found late and in part. A router with under ten replies to spare passes no contrast.
 And a last router that begins to ration can make a false event in a shard that gets none of its replies, as it could before. A contrast across shards should cure the first and the last. That was not tried.

@@ -22,4 +22,8 @@ Two places with no silence at all stay apart, since everyday withdrawals look so
 
 **Cost.** A count for each traced change of an outage. In 28 pairs of drawn runs no share of events found, reached or undone moved by over 0.01. One more run had a `false_unseen`, and one fewer a late closing.
 
+**What the fix broke.** An independent model had a router refuse one customer, and lose another on a different link 20 to 100 s later. They shared an event, so the second did not page, or was excused by the first one's window.
+A barrier now has the next routers too. Places on different links are joined only within 9 s (`TestARoutersSecondCustomerThatFailsLaterHasItsOwnOutage`).
+The table is from before that. Of 240 fresh stories after it, 2 have a second event. In one, a partial repair left whole links down, which go on as an event of their own.
+
 **Left.** Where a vantage point's first router is the one that refuses, 3 stories of 80 still have two events, as before. That is part of `stories-on-lucky-seeds`.
