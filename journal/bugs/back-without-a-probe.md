@@ -14,10 +14,11 @@ Others speak only for paths that were unwatched from before the window, and only
 **Weighed.** Counting any changed route would keep a window on an AS or a vantage point open for everyday churn. There a change that is ruled to be the path's alone is left out.
 
 **What failed.** At first no path that had been away all along could vouch. After a pause over a whole window, one dead prober then held it for good.
+An independent model then saw that the traces for an AS were drawn from all paths, of which 8 in 20,000 crossed it. Each place now has a sample of its own, if the window names up to four.
 
 **Tests.** `query/unseen_test.go`, from `TestUnwatchedWorkThatIsFoundLateGivesNoAllClear` on.
 On the running programs, with 50 paths left away, the excluded and the dead prober's cases gave an all-clear before. Now they count 50, or none after a repair.
 
-**Cost.** From 32 to 256 traces for each vantage point that missed a window's end. A standing exclusion adds a count for each vantage point and place to a window's reckoning. No probe's or result's path is touched.
+**Cost.** From 32 to 256 traces for each place and vantage point that missed a window's end. A standing exclusion adds a count for each vantage point and place to a window's reckoning. No probe's or result's path is touched.
 
 **What is left.** Traces are a sample: a few moved paths among thousands can be missed until their turn in the watch. A path that was excluded all along can move alone, while others that cross the same hop stay.

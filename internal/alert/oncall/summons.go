@@ -75,7 +75,7 @@ func (s *summons) callAfter(asker string, paths []*api.Path, most int, after wan
 	for vp, dests := range byVP {
 		rank := make(map[string]uint32, len(dests))
 		for _, dest := range dests {
-			rank[dest] = crc32.ChecksumIEEE([]byte(dest + vp))
+			rank[dest] = drawOf(place{vp, dest})
 		}
 		slices.SortFunc(dests, func(a, b string) int { return cmp.Compare(rank[a], rank[b]) })
 		s.mu.Lock()
@@ -89,6 +89,8 @@ func (s *summons) callAfter(asker string, paths []*api.Path, most int, after wan
 		s.mu.Unlock()
 	}
 }
+
+func drawOf(p place) uint32 { return crc32.ChecksumIEEE([]byte(p.dest + p.vp)) }
 
 // unserved returns the vantage points that have a list and nobody at work on it. The caller must call next until each has no more.
 func (s *summons) unserved() (vps []string) {

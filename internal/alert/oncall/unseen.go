@@ -1,6 +1,7 @@
 package oncall
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -20,6 +21,9 @@ import (
 // catchUp is the least that a vantage point is given to find what has changed while it was not watching.
 const catchUp = 30 * time.Second
 
+// mostSites is how many of a window's are sampled apart. Each takes traces, which its first count waits for.
+const mostSites = 4
+
 // unseen is some of a vantage point's paths, which went unwatched together as a window ended.
 type unseen struct {
 	vp string
@@ -35,8 +39,10 @@ type unseen struct {
 	paths uint32
 	// sample has a few of those: all of it while paths is set, and then those that were found to have moved.
 	sample []*api.Path
-	// untraced are those of it that a trace is wanted of.
-	untraced []*api.Path
+	// untraced are those of it that a trace is wanted of, and needed as many of them as it takes.
+	untraced, needed []*api.Path
+	// tracked says that some of it has not been removed since.
+	tracked bool
 }
 
 func (u *unseen) request() *api.ListPathsRequest {
@@ -81,7 +87,7 @@ func (d *Desk) unseenOf(ctx context.Context, w *api.Window) (map[string][]*unsee
 	}
 	byVP := map[string][]*unseen{}
 	for _, u := range all {
-		if err := d.examine(ctx, u, start, now); err != nil {
+		if err := d.examine(ctx, u, inv.worksites(w, u.vp), start, now); err != nil {
 			return nil, err
 		}
 		if u.paths > 0 || !u.lasting { // what it has found since counts, whoever vouches
@@ -118,8 +124,8 @@ func unseenAt(lapses []watched.Lapse, start, end, now route.Time) (all []*unseen
 	return append(all, whole)
 }
 
-// examine finds how many of the paths crossed the work, and what traces have shown of a sample since they are watched again.
-func (d *Desk) examine(ctx context.Context, u *unseen, start, now route.Time) error {
+// examine finds how many of the paths crossed the work, and what traces have shown of a sample of each site's since they are watched again.
+func (d *Desk) examine(ctx context.Context, u *unseen, sites []worksite, start, now route.Time) error {
 	if u.vouched {
 		return nil
 	}
@@ -131,28 +137,20 @@ func (d *Desk) examine(ctx context.Context, u *unseen, start, now route.Time) er
 	if u.paths, err = count(ctx, paths, req); u.paths == 0 {
 		return err
 	}
-	req.Routes, req.OneIn = true, (u.paths+mostSummoned-1)/mostSummoned
-	if err := eachListed(ctx, paths.ListPaths, req, func(p *api.Path) { u.sample = append(u.sample, inDoubt(p)) }); err != nil {
-		return err
+	if len(sites) > mostSites || d.host.Upgrading() {
+		sites = nil
 	}
-	var traced []route.Time
-	tracked := 0
-	err = d.eachAsItIs(ctx, u.sample, func(p, is *api.Path) {
-		tracked++
-		switch at := wire.Time(is.GetRoute().GetMeasuredAt()); {
-		case u.lasting:
-		case at >= u.resumed && !is.GetImported():
-			p.NewRoute, traced = is.GetRoute(), append(traced, at)
-		default:
-			u.untraced = append(u.untraced, p)
+	settled := true
+	for i, site := range append(sites, worksite{through: u.through}) {
+		if i < len(sites) || len(u.sample) == 0 { // routes need not show an AS that they cross
+			enough, err := d.sampleSite(ctx, u, site)
+			if settled = settled && enough; err != nil {
+				return err
+			}
 		}
-	})
-	enough := min(tracked, leastWitnesses)
-	if err != nil || enough > 0 && (now < u.until || len(traced) < enough) {
-		return err
 	}
-	if slices.Sort(traced); enough > 0 {
-		u.until = max(u.until, traced[enough-1]+1)
+	if !settled || u.tracked && now < u.resumed.Add(catchUp) {
+		return nil
 	}
 	var moved []*api.Path
 	for _, p := range u.sample {
@@ -164,6 +162,38 @@ func (d *Desk) examine(ctx context.Context, u *unseen, start, now route.Time) er
 	}
 	u.paths, u.sample, u.untraced = 0, moved, nil
 	return nil
+}
+
+// sampleSite adds to the sample some of the paths that crossed a site, and reports whether enough of those have been traced.
+func (d *Desk) sampleSite(ctx context.Context, u *unseen, site worksite) (bool, error) {
+	paths, req := d.among(u.own, d.regionOf(site)), u.request()
+	req.Through = site.through
+	crossing, err := count(ctx, paths, req)
+	if crossing == 0 {
+		return true, err
+	}
+	var sample, untraced []*api.Path
+	req.Routes, req.OneIn = true, (crossing+mostSummoned-1)/mostSummoned
+	if err := eachListed(ctx, paths.ListPaths, req, func(p *api.Path) { sample = append(sample, inDoubt(p)) }); err != nil {
+		return false, err
+	}
+	var traced []route.Time
+	err = d.eachAsItIs(ctx, sample, func(p, is *api.Path) {
+		if at := wire.Time(is.GetRoute().GetMeasuredAt()); at >= u.resumed && !is.GetImported() {
+			p.NewRoute, traced = is.GetRoute(), append(traced, at)
+		} else {
+			untraced = append(untraced, p)
+		}
+	})
+	enough := min(len(traced)+len(untraced), leastWitnesses)
+	if u.tracked, u.sample = u.tracked || enough > 0, append(u.sample, sample...); !u.lasting {
+		slices.SortFunc(untraced, func(a, b *api.Path) int { return cmp.Compare(drawOf(placeOf(a)), drawOf(placeOf(b))) })
+		u.needed, u.untraced = append(u.needed, untraced[:max(enough-len(traced), 0)]...), append(u.untraced, untraced...)
+	}
+	if slices.Sort(traced); enough > 0 && len(traced) >= enough {
+		u.until = max(u.until, traced[enough-1]+1)
+	}
+	return len(traced) >= enough, err
 }
 
 func inDoubt(p *api.Path) *api.Path {
@@ -180,14 +210,15 @@ func count(ctx context.Context, paths Paths, req *api.ListPathsRequest) (uint32,
 }
 
 // leftWork reports whether a path's new route may be the doing of work that began at some time, whether or not an event has it yet.
-// With no hops to go by, a change that has been ruled to be the path's alone is taken for an everyday one.
+// With no hops to go by, a reroute that has been ruled to be the path's alone is taken for an everyday one.
 func (d *Desk) leftWork(ctx context.Context, p *api.Path, through string, start route.Time) (bool, error) {
 	old, next := p.GetOldRoute(), p.GetNewRoute()
 	left := func(hop string) bool {
 		return slices.Contains(old.GetHops(), hop) && !slices.Contains(next.GetHops(), hop)
 	}
+	short := route.ReachOf(hopsOf(old), hopsOf(next)) == route.Short
 	if next == nil || sameWay(old, next) ||
-		through != "" && !slices.ContainsFunc(strings.Split(through, ","), left) && route.ReachOf(hopsOf(old), hopsOf(next)) != route.Short {
+		through != "" && !slices.ContainsFunc(strings.Split(through, ","), left) && !short {
 		return false, nil
 	}
 	h, err := d.host.GetHistory(ctx, &api.GetHistoryRequest{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
@@ -201,7 +232,7 @@ func (d *Desk) leftWork(ctx context.Context, p *api.Path, through string, start 
 	case api.Fate_FATE_BALANCING, api.Fate_FATE_CORRECTION, api.Fate_FATE_UNDO:
 		return false, err
 	default:
-		return !sameWay(before.GetRoute(), next) && (through != "" || last.GetFate() != api.Fate_FATE_NOT_SPREADING), err
+		return !sameWay(before.GetRoute(), next) && (through != "" || short || last.GetFate() != api.Fate_FATE_NOT_SPREADING), err
 	}
 }
 

@@ -45,16 +45,20 @@ func (inv inventory) worksites(w *api.Window, vp string) (sites []worksite) {
 	return sites
 }
 
+// regionOf returns nil unless it is a prefix or an AS.
+func (d *Desk) regionOf(site worksite) *border.Region {
+	if site.as != 0 {
+		return &border.Region{AS: site.as, Owners: d.annotator().owners()}
+	} else if site.prefix.IsValid() {
+		return &border.Region{Prefix: site.prefix, Private: site.vp != ""}
+	}
+	return nil
+}
+
 // vouch marks those of some unseen paths that others speak for.
 func (d *Desk) vouch(ctx context.Context, inv inventory, w *api.Window, all []*unseen) (err error) {
 	crossing := func(site worksite, u *unseen, at route.Time) uint32 {
-		var region *border.Region
-		if site.as != 0 {
-			region = &border.Region{AS: site.as, Owners: d.annotator().owners()}
-		} else if site.prefix.IsValid() {
-			region = &border.Region{Prefix: site.prefix, Private: site.vp != ""}
-		}
-		n, failure := count(ctx, d.among(u.own, region), (&unseen{vp: u.vp, through: site.through, since: at}).request())
+		n, failure := count(ctx, d.among(u.own, d.regionOf(site)), (&unseen{vp: u.vp, through: site.through, since: at}).request())
 		err = cmp.Or(err, failure)
 		return n
 	}

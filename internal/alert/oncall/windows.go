@@ -125,7 +125,11 @@ func (r *reckoner) step(ctx context.Context) error {
 		}
 		for _, its := range missed {
 			for i, u := range its {
-				r.summons.call(fmt.Sprint("window ", name, " unseen ", i), u.untraced, mostSummoned)
+				wanted := u.needed
+				if len(wanted) == 0 {
+					wanted = u.untraced
+				}
+				r.summons.call(fmt.Sprint("window ", name, " unseen ", i), wanted, mostSummoned)
 			}
 		}
 		aftermath, awaited, err := r.aftermath(ctx, work{w.Plan.Is, missed, true}, func(unprobed []*api.Path) {

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -29,6 +31,7 @@ func (c *chooser) enterRegion() error {
 	}
 	region := *c.Region
 	region.Owners.Origins, c.choice = c.origins(), new(*c.choice)
+	c.Region = &region
 	return c.work(func() error {
 		for _, hop := range hops {
 			if region.Has(hop) {
@@ -40,6 +43,14 @@ func (c *chooser) enterRegion() error {
 		}
 		return nil
 	})
+}
+
+// crossed reports whether a route had one of some hops. A region's may be many.
+func (c *chooser) crossed(r route.Route, hops []route.Addr) bool {
+	if c.Region != nil {
+		return slices.ContainsFunc(r.Hops, c.Region.Has)
+	}
+	return slices.ContainsFunc(hops, r.Crosses)
 }
 
 func (c *chooser) keepOwn(index int, sets ...*roaring.Bitmap) error {

@@ -332,7 +332,7 @@ func (c *chooser) rewind(index int, paths *roaring.Bitmap, past rewind, enough i
 			vp := s.VPs()[index]
 			return s.RoutesAt(vp, dests, past.at, func(d routeset.Dest, then route.Trace) {
 				// A removed path's last route is still its route of any later time, but no later change can have touched it.
-				if (past.hops == nil || slices.ContainsFunc(past.hops, then.Route.Crosses)) && (c.Zones == nil || !vp.WasRemoved(d, then.At, past.at)) {
+				if (past.hops == nil || c.crossed(then.Route, past.hops)) && (c.Zones == nil || !vp.WasRemoved(d, then.At, past.at)) {
 					paths.Add(uint32(d))
 				}
 			})

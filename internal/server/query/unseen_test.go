@@ -273,3 +273,25 @@ func TestPathsWhoseIPVersionCannotBeProbedAreNeitherBackNorCounted(t *testing.T)
 		want(t, "rerouted path-minutes", all.GetReroutedPathMinutes(), 0)
 	})
 }
+
+func TestOnlyTracesThroughAWorksPlaceShowThatItIsOver(t *testing.T) {
+	for _, hops := range [][]string{{"198.51.100.192/28"}, {west.String(), byway.String()}} {
+		both(t, func(t *testing.T, w *world, s *query.Service) {
+			trace := func(r route.Route) { w.save(1, probe.Result{Dest: dest(1), Trace: &route.Trace{Route: r, At: w.now}}) }
+			w.watchWithout(time.Minute)
+			trace(via(byway, 1))
+			w.watchWithout(time.Second)
+			notBack := w.planWork(t, s, &api.Window{Hops: hops})
+			w.watchWithout(10 * time.Second)
+			w.watchWithout(time.Minute, 1)
+			w.watchWithout(time.Minute)
+			w.traceSome(west, dests/2)
+			want(t, "in doubt once all others are traced", notBack() > 0, true)
+			trace(via(byway, 1))
+			want(t, "once it is traced", notBack(), 0)
+			w.watchWithout(time.Second)
+			trace(route.Route{Hops: []route.Addr{gateway}, Stop: route.Dark})
+			want(t, "once it is traced dark", notBack(), 1)
+		})
+	}
+}
