@@ -15,6 +15,7 @@ Others speak only for paths that were unwatched from before the window, and only
 
 **What failed.** At first no path that had been away all along could vouch. After a pause over a whole window, one dead prober then held it for good.
 An independent model then saw that the traces for an AS were drawn from all paths, of which 8 in 20,000 crossed it. Each place now has a sample of its own, if the window names up to four.
+It also saw a quiet window fire for IPv6 that had been gone since before it: a restart of the prober split that lapse in two. The second part is now dated from the first, and a path with several lapses goes by its earliest.
 
 **Tests.** `query/unseen_test.go`, from `TestUnwatchedWorkThatIsFoundLateGivesNoAllClear` on.
 On the running programs, with 50 paths left away, the excluded and the dead prober's cases gave an all-clear before. Now they count 50, or none after a repair.

@@ -295,3 +295,21 @@ func TestOnlyTracesThroughAWorksPlaceShowThatItIsOver(t *testing.T) {
 		})
 	}
 }
+
+func TestARestartDoesNotMakeNewsOfAnIPVersionThatWasLongGone(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		sourceless := func(seconds int) {
+			for range seconds {
+				w.watchWithout(time.Second, 1)
+				w.do(1, shard.Entry{Heard: []shard.Heard{{VP: vpName(1), At: w.now, Doing: watched.Watching, Sourceless: probe.IPv4}}})
+			}
+		}
+		w.watchWithout(time.Minute)
+		sourceless(60)
+		notBack := w.planWork(t, s, &api.Window{Hops: []string{west.String()}})
+		w.watchWithout(45*time.Second, 1)
+		w.exclude(2) // a second lapse of a path that had one already
+		sourceless(60)
+		want(t, "paths not back", notBack(), 0)
+	})
+}

@@ -23,13 +23,15 @@ type Loss struct {
 	Paths    uint64
 	// Stop says that the whole vantage point was not watching.
 	Stop bool
+	// Began is set for an IP version's loss. It reaches back across the prober's own absences.
+	Began route.Time `cbor:",omitempty"`
 }
 
 // Losses returns the gaps of some paths between two times. Of those that have never had a route, it takes the excluded to have always been so.
 func (r Record) Losses(from, to route.Time, paths, excluded *roaring.Bitmap) (losses []Loss) {
 	add := func(g Gap, paths uint64) {
 		if g = g.within(from, to); g.length() > 0 && paths > 0 {
-			losses = append(losses, Loss{g.From, g.To, g.Reason, g.InPart, paths, g.Paths == nil})
+			losses = append(losses, Loss{From: g.From, To: g.To, Reason: g.Reason, InPart: g.InPart, Paths: paths, Stop: g.Paths == nil})
 		}
 	}
 	stops := r.Stops.upTo(r.Now)
@@ -53,9 +55,11 @@ func (r Record) Losses(from, to route.Time, paths, excluded *roaring.Bitmap) (lo
 				count++
 			}
 		}
-		for _, g := range side.upTo(r.Now) {
-			if g.Paths = paths; g.Reason == CutOff || g.Reason == Blind {
-				add(g, count)
+		for g, began := range r.sideGaps(side) {
+			n := len(losses)
+			g.Paths = paths
+			if add(g, count); len(losses) > n {
+				losses[n].Began = began
 			}
 		}
 	}

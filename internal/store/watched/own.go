@@ -1,7 +1,9 @@
 package watched
 
 import (
-	"slices"
+	"cmp"
+	"iter"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -35,8 +37,13 @@ func (r Record) Keep(o Own, paths *roaring.Bitmap) {
 	}, func(g Gap) { had.Or(g.Paths) })
 	if o.None {
 		paths.AndNot(had)
-	} else {
-		paths.And(had)
+		return
+	}
+	if paths.And(had); !o.Early { // a lapse within an earlier one is no news
+		r.eachOwn(paths.Clone(), func(g Gap) bool {
+			like, overlaps := o.Of(g.From, g.To, r.Now)
+			return overlaps && like.Early && (like.Lasting || !o.Lasting)
+		}, func(g Gap) { paths.AndNot(g.Paths) })
 	}
 }
 
@@ -59,7 +66,12 @@ func (r Record) eachOwn(paths *roaring.Bitmap, wanted func(Gap) bool, visit func
 		}
 	}
 	for i, side := range r.Stops.Sides {
-		gaps := slices.DeleteFunc(side.upTo(r.Now), func(g Gap) bool { return !g.Reason.own() || !wanted(g) })
+		var gaps []Gap
+		for g, began := range r.sideGaps(side) {
+			if g.From = began; wanted(g) {
+				gaps = append(gaps, g)
+			}
+		}
 		if len(gaps) == 0 {
 			continue
 		}
@@ -77,11 +89,37 @@ func (r Record) eachOwn(paths *roaring.Bitmap, wanted func(Gap) bool, visit func
 	}
 }
 
+// renoticed is how long a prober that has been away may take to find again that an IP version gets nowhere.
+const renoticed = 30 * time.Second
+
+// sideGaps yields an IP version's own gaps, each with when its trouble began. A stop of the whole vantage point splits a gap, and mends nothing.
+func (r Record) sideGaps(side Stops) iter.Seq2[Gap, route.Time] {
+	return func(yield func(Gap, route.Time) bool) {
+		stops := r.Stops.upTo(r.Now)
+		var began, last route.Time
+		for _, g := range side.upTo(r.Now) {
+			if !g.Reason.own() {
+				continue
+			}
+			well := g.From
+			for _, stop := range stops {
+				well -= stop.within(last, g.From).length()
+			}
+			if began == 0 || well.Sub(last) > renoticed {
+				began = g.From
+			}
+			if last = g.To; !yield(g, began) {
+				return
+			}
+		}
+	}
+}
+
 // OwnLapses returns those among a vantage point's losses.
 func OwnLapses(losses []Loss) (lapses []Lapse) {
 	for _, l := range losses {
 		if !l.Stop && l.Reason.own() {
-			lapses = append(lapses, Lapse{From: l.From, To: l.To, Own: true})
+			lapses = append(lapses, Lapse{From: cmp.Or(l.Began, l.From), To: l.To, Own: true})
 		}
 	}
 	return lapses
