@@ -308,7 +308,7 @@ func TestARestartDoesNotMakeNewsOfAnIPVersionThatWasLongGone(t *testing.T) {
 		sourceless(60)
 		notBack := w.planWork(t, s, &api.Window{Hops: []string{west.String()}})
 		w.watchWithout(45*time.Second, 1)
-		w.exclude(2) // a second lapse of a path that had one already
+		w.save(1, probe.Result{Dest: dest(2), TTL: 2, Unsent: true}) // a second lapse of a path that had one already
 		sourceless(60)
 		want(t, "paths not back", notBack(), 0)
 	})
