@@ -30,6 +30,6 @@ Nor is a check beyond a cut, until paths have been seen to get through. Without 
 | The same, path by path | 9, 10 | 0 |
 | And checks beyond a cut, with other fixes that change which probes are sent | 8, 8 | 2 |
 
-The causes were found on these seeds. It costs no probes.
+The causes were found on these seeds. [On fresh ones](undone-without-a-return.md#on-fresh-seeds) runs went from 24 to 18 of 100, and drawn runs gained nothing. It costs no probes.
 
 **Left.** A second event of one cause, on the first one's passing detour, cannot be told from a fault there.

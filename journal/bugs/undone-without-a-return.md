@@ -16,3 +16,37 @@ That route counted only if it crossed no site, and a site counted only if the pa
 
 **Left.** If the site lies beyond a hole and the detour has as many hops, checks alone end the outage, and it is not marked.
 Of the late closings that were read, most waited for routers that converge slowly, or for another event that truly kept their paths away.
+
+## On fresh seeds
+
+These hold the fixes to [unseen repairs](seen-repair-called-unseen.md), [echoes](echo-settles-cut-paths.md) and [the chores' cap](idle-shards-keep-the-cap.md) too: there were too few cores to measure each alone.
+The last changes which probes are sent, so differences of a few runs are chance. Each fix is shown by its story, and not by this table.
+
+| Runs, and cases | 44 drawn, from 310003: before | After | 100 of `n-healed-black-hole.yaml`, from 210000: before | After |
+|---|---|---|---|---|
+| false_undone | 2 (2) | 1 (1) | 3 (3) | 2 (2) |
+| false_verified | 0 (0) | 1 (25) | 0 (0) | 0 (0) |
+| false_events | 1 (1) | 1 (1) | 0 (0) | 0 (0) |
+| repair_events | 3 (3) | 3 (3) | 4 (4) | 1 (1) |
+| wrong_old_routes | 3 (15) | 2 (31) | 0 (0) | 2 (5) |
+| wrong_places | 2 (2) | 1 (1) | 3 (3) | 1 (1) |
+| false_changed | 4 (6) | 2 (4) | 4 (35) | 4 (35) |
+| false_stays | 1 (1) | 0 (0) | 0 (0) | 0 (0) |
+| false_unseen | 6 (6) | 8 (11) | 24 (26) | 18 (19) |
+| false_complete | 0 (0) | 0 (0) | 1 (1) | 2 (2) |
+| false_settled | 0 (0) | 1 (1) | 0 (0) | 0 (0) |
+| wrong_current | 0 (0) | 0 (0) | 2 (2) | 0 (0) |
+| late_closings | 10 (15) | 11 (16) | 1 (1) | 0 (0) |
+| detected | 0.983 | 0.970 | 0.960 | 0.953 |
+| reached | 0.673 | 0.667 | 0.552 | 0.575 |
+| recall_120 | 0.930 | 0.918 | 0.921 | 0.918 |
+| verified_120 | 0.549 | 0.546 | 0.756 | 0.756 |
+| routes_120 | 0.715 | 0.709 | 0.857 | 0.858 |
+| placed | 0.517 | 0.503 | 0.465 | 0.485 |
+| undo in 20 s | 0.680 | 0.683 | 0.547 | 0.562 |
+| true, not current | 0.267 | 0.268 | 0.233 | 0.233 |
+
+The false undos that were read afterwards were second events of one cause, and an event for the first seconds of a slow reroute.
+
+Seed 300067 is marked only narrowly, and on three builds in between it was not. A few returns in one shard passed for witnesses of a repair, and we did not find why.
+Counting a way round any lost hop as a bypass changed none of them. Asking a shard for more witnesses than bypasses changed no score in 100 runs, and has no story, so neither was kept.
