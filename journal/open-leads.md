@@ -61,3 +61,18 @@ Faults that independent models saw while testing format 3, and that have neither
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
 - `events` and `report` choose the target that stands in for an address by what is tracked now.
 - A failure that one prober alone sees [settles unseen](bugs/unwatched-day-settles-failure.md) if that prober is away for over two days while others probe. If it was mended meanwhile, the healthy route then pages as an event.
+
+## From the last independent checks
+
+Each was seen on real programs, but has no script that repeats it, or was not followed up.
+
+- A path that was first discovered during an event got the detour or loop as its old route, and home as its new one (2 records of 6). A reply from after a repair was the proof for a second event (4 of 6).
+- A dark trace's `checked_at` is its end, some 4 s after its last reply.
+- With a failover every 8 s, a black hole of 30 s made no event at a budget of 30 (6 runs of 6), and some true routes were still `suspected` 100 s later.
+- One handover to a standby took 26 s, while servers were paused.
+- When IPv6 went wholly silent and its targets had never answered, there was an event and no problem in `status` (once).
+- A summed alert once closed with 42 paths cut off, against a rule of 40. A large step and a sum of small ones at one router page separately.
+- A restore with 0.3.0 drops later pauses and lower budgets. A lone server that adds one of 0.3.0 and then crashes waits for it.
+- An address that is added by hand in a customer's synced prefix has no `customer` label. A sync's summary counts a prefix twice if it is both withdrawn and tracked by hand.
+- With dampening, FRR's MRT dump seems to hold withdrawn routes, which are then synced.
+- An inventory's `Local Interface`, `Site Code` and `slot` columns are passed over. The page takes a label's value that holds `=` for a key and a value, unless `*=` is put before it.

@@ -15,3 +15,16 @@ func TestAFailureSoonAfterTheRepairOfASettledOneIsAnEvent(t *testing.T) {
 		w.awaitEvent(30*second, 3)
 	})
 }
+
+func TestAnOutageThatSettlesWithPathsUntracedStaysOneEvent(t *testing.T) {
+	play(t, setup{budget: 30}, func(w *world) {
+		w.run(warmUp)
+		w.reroute(everywhere, "w2", "drop")
+		id := w.awaitEvent(30*second, 1)
+		w.run(30 * second)
+		w.now += event.HomeKeptFor
+		w.awaitStatus(120*second, id, event.Settled)
+		w.run(120 * second)
+		w.wantEvents(1)
+	})
+}
