@@ -21,6 +21,9 @@ const (
 // contrast has a dark change sighted if the last router that it has lost answers another path, and not this one.
 func (p *Planner) contrast(now route.Time, c *change, sight func()) {
 	router := c.old.Last()
+	if c.zones[0].Left()[0] == router {
+		return // a rehash onto a router that never answers takes that one alone too
+	}
 	if now < p.triage.contrasted || !p.pacer.Free(now, p.router(router), pace.Idle) {
 		return
 	}

@@ -45,7 +45,7 @@ func TestABlackHoleThatTakesRoutersFromSilentDestinationsIsAnEvent(t *testing.T)
 }
 
 func TestABlackHoleOfSilentDestinationsWhoseRoutersAnswerOthersIsAnEvent(t *testing.T) {
-	for _, hop := range []string{"b1", "b-0"} {
+	for _, hop := range []string{"a4", "b1"} {
 		t.Run(hop, func(t *testing.T) {
 			play(t, hundreds(3), func(w *world) {
 				cut := func(p path) bool { return p.dest < 50 }
@@ -58,6 +58,15 @@ func TestABlackHoleOfSilentDestinationsWhoseRoutersAnswerOthersIsAnEvent(t *test
 			})
 		})
 	}
+}
+
+func TestARehashOfSilentDestinationsOntoAMuteLastRouterIsNoEvent(t *testing.T) {
+	play(t, hundreds(3), func(w *world) {
+		w.run(time.Minute)
+		w.reroute(func(p path) bool { return p.dest%2 == 0 }, "b-0", "*")
+		w.run(time.Minute)
+		w.wantEvents(0)
+	})
 }
 
 // wantNoEventOfRations has some routers begin to answer only so many probes a second.

@@ -36,6 +36,9 @@ A contrast costs up to 32 probes, and a shard makes at most one in 2 s. Sighting
 In 80 pairs of drawn runs, with the fixes for [rationed outages](rationed-outage-pages-twice.md), false events stayed at 3 and 96% of events were detected. Runs with a late closing fell from 37 to 31.
 Those with a `false_unseen` rose from 11 to 17, and with a repair shown as an event from 5 to 7. Neither rise was traced.
 
+**What the contrast broke.** At first it also took paths that had lost only their last router, and half the table's holes are such. An independent model then showed a harmless rehash onto a router that never answers, which paged.
+No probe tells those two apart, so a contrast now needs two lost routers, and those holes are missed as before (`TestARehashOfSilentDestinationsOntoAMuteLastRouterIsNoEvent`).
+
 **Still open.** The other path must be in the same shard, so a hole of one vantage point can be missed, or found late and in part. A router with under ten replies to spare passes no contrast.
 And a last router that begins to ration can make a false event in a shard that gets none of its replies, as it could before. A contrast across shards should cure the first and the last. That was not tried.
 
