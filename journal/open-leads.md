@@ -4,7 +4,7 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Promises**, at commit b626ec7b. None has been traced.
 - `bench` counts two requests on either side of an undo as a repeat, if a failover lies between. The lists of alerts and windows [may still repeat a trace](bugs/traces-repeated-across-failovers.md) that was stored over 2 s late.
-- `bench scenarios/failover.yaml` failed in 3 runs of 3, with [2 to 13 `reissued_probes`](cost-of-the-fixes.md). It has had no sound run since three causes were fixed.
+- `bench scenarios/failover.yaml` still has `reissued_probes` in 1 run of 3: [two requests for one path, 12 to 27 s apart](bugs/traces-repeated-across-failovers.md).
 
 **Delay**
 - In four recorded runs, a slow link was guessed two links from the true one, which is more than "on or near".

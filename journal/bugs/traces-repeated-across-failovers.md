@@ -33,3 +33,7 @@ An operator's trace of such a path waits for the earlier one, which may be queue
 
 The second row has no repeats: the route had changed, and each undo wants a trace of its own. The check takes any two requests within 30 s, under two leaders, for one, so that scenario can still fail.
 The second and third causes were read from pairs of requests under one leader. Neither was seen to trip the check.
+
+**At full size the count remains.** Three runs of each, in turn on an idle machine, had 1, 1 and 16 before the fixes, and 0, 0 and 7 with them. Cores and latencies did not differ beyond their spread.
+None of the 12 pairs that were printed overlapped. Each was two requests 12 to 27 s apart, and the first had been acknowledged within about 2 s. So none has the first cause, and the second is unlikely.
+Eleven were for three destinations in one /24, from several vantage points. A guess, not checked: that prefix has one small event or round after another, and each undo has its paths traced.

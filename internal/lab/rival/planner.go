@@ -337,6 +337,10 @@ func (p *planner) Request(_ route.Time, vp *shard.VantagePoint, d routeset.Dest)
 	v.first = slices.Insert(v.first, 0, task{dest: d, kind: probe.Trace, purpose: probe.Request})
 }
 
+func (p *planner) Refresh(now route.Time, vp *shard.VantagePoint, d routeset.Dest) {
+	p.Request(now, vp, d)
+}
+
 // Hint does nothing: the published methods take none.
 func (*planner) Hint(route.Time, route.Time, event.Hint) {}
 

@@ -37,6 +37,8 @@ type requestedPath struct {
 
 // request is shared by all who wait for a trace of one path.
 type request struct {
+	// pressing says that an operator is among them.
+	pressing bool
 	// asked is when the planner or the prober last was, or zero if a result has come since. polled is when anyone last asked after it.
 	asked, polled route.Time
 	// orders are those that have had no result. latest is the result of the order Since.
@@ -54,6 +56,10 @@ type requests struct {
 // Trace has a path traced, unless that is in hand or done. It is called until the trace has Ended: at first with no order,
 // and then with the last Since. It belongs to the planner's loop.
 func (l *Leader) Trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, since probe.OrderID) Progress {
+	return l.trace(now, vp, d, since, true)
+}
+
+func (l *Leader) trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, since probe.OrderID, pressing bool) Progress {
 	path := requestedPath{vp.Name, l.state.Table().Addr(d)}
 	if progress, inherited := l.inheritedProgress(now, path, since); inherited {
 		return progress
@@ -67,9 +73,12 @@ func (l *Leader) Trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, 
 		return Progress{Since: since, Ended: r.latest.Ended, Unsent: r.latest.Unsent}
 	}
 	// An order dies if it waits too long at the prober.
-	if now.Sub(r.asked) > probe.OrderLife {
-		r.asked = now
-		l.planning.Request(now, vp, d)
+	if now.Sub(r.asked) > probe.OrderLife || pressing && !r.pressing && len(r.orders) == 0 {
+		if r.asked, r.pressing = now, r.pressing || pressing; r.pressing {
+			l.planning.Request(now, vp, d)
+		} else {
+			l.planning.Refresh(now, vp, d)
+		}
 	}
 	return Progress{Since: since}
 }
@@ -85,7 +94,7 @@ func (l *Leader) Refresh(now route.Time, vp *shard.VantagePoint, d routeset.Dest
 	if measured, _ := vp.Routes.Times(d); inHand || measured > after {
 		return Progress{Since: since}
 	}
-	return l.Trace(now, vp, d, since)
+	return l.trace(now, vp, d, since, false)
 }
 
 func (rs *requests) of(now route.Time, p requestedPath) *request {
@@ -124,6 +133,7 @@ func (rs *requests) observe(findings []shard.Finding) {
 		}
 		if r := rs.byPath[requestedPath{f.VP.Name, f.Result.Dest}]; r != nil {
 			if at := slices.Index(r.orders, f.Result.Order); at >= 0 {
+				r.pressing = false
 				r.asked, r.orders, r.latest = 0, r.orders[at+1:], Progress{Since: f.Result.Order, Ended: f.Result.At, Unsent: f.Result.Unsent}
 			}
 		}

@@ -172,3 +172,19 @@ func TestARequestThatWaitedLongForItsOrderIsNotOrderedTwice(t *testing.T) {
 	c.ask(since)
 	c.order()
 }
+
+func TestAnOperatorsTraceGoesBeforeThoseThatAlertsWant(t *testing.T) {
+	for _, last := range []byte{0, 17} { // alerts may want the operator's path too
+		c := &tracing{cluster: newCluster(t), p: newCaller(1, "a")}
+		c.p.orders(c.cluster)
+		for _, n := range []byte{1, 2, 3, 4, 5, 6, 7, 8, last} {
+			d, _ := c.state.Table().DestOf(host(9, n))
+			c.leader.Refresh(c.now().Time, c.state.VP("vp"), d, 0, start)
+		}
+		c.ask(0)
+		orders := slices.DeleteFunc(c.p.orders(c.cluster), func(o probe.Order) bool { return !o.AnswersRequest() })
+		if len(orders) < 2 || orders[0].Dest != host(9, 0) || orders[1].Dest != host(9, 1) {
+			t.Errorf("of %d traces, the operator's was not first, or the alerts' did not follow in order", len(orders))
+		}
+	}
+}

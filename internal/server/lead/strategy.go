@@ -39,6 +39,7 @@ type Planner interface {
 	Exclude(now route.Time, excluded func(route.Addr) bool)
 	Hint(now, given route.Time, h event.Hint)
 	Request(now route.Time, vp *shard.VantagePoint, d routeset.Dest)
+	Refresh(now route.Time, vp *shard.VantagePoint, d routeset.Dest)
 	Adopt(now route.Time, vp *shard.VantagePoint, inHand []route.Addr)
 	Inherit(vp *shard.VantagePoint, tracing []route.Addr)
 	Orders(now route.Time, vp *shard.VantagePoint, budget int, backlog probe.Backlog) []probe.Order
