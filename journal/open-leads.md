@@ -43,7 +43,6 @@ Faults that independent models saw while testing format 3, and that have neither
   With stalls of 0.35 s first, writes took up to 1.2 s in 5 runs of 6, all within the first 5 s. Without them, none did in 9 runs. One write failed, at the first stop, as one that may or may not be stored.
 
 **Outages and their reports**
-- After a whole repair of 40,000 dark paths at 50 probes a second, their alert still fired 220 s later, in 6 runs of 6. By reading, it waits up to `checksWithin`, ten minutes, for each path's own check.
 - An outage that came again on its detour, after a rolling restart, once paged as "17 of 45 unreachable (28 got through again)" while all 45 were dark. Eight runs on one server did not repeat it. By reading, `yield` counts each path 10 s after its own turn, and the rule matched part-way.
 - An outage can page twice within seconds, under its own event and under an earlier one that has some of its paths: once on a detour (FRR), and when what a repair left dark grows with the relapse.
 - As a rationed refusal of silent destinations was repaired, its inferred paths became `no_answer` in 3 runs of 5, so the closed event had too few. It did not in 2 runs since silent traces of those paths were stopped.

@@ -55,6 +55,7 @@ var issues = map[string]show{
 	"clock-far-ahead":            goTest("internal/server/clock", "TestAClockThatWentFarAheadComesBack"),
 	"over-hop-cap":               goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"settled-outage-pages-again": goTest("internal/plan", "TestAnOutageThatSettlesWithPathsUntracedStaysOneEvent"),
+	"large-repair-closes-late":   goTest("internal/alert/oncall", "TestALargeOutageThatIsWhollyMendedClosesSoonAfterItsHold"),
 	"stars-by-import-order":      goTest("internal/store/shard", "TestStarsAreSetAsideThoughALaterImportCameFirst"),
 	"addresses-never-freed":      goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }
