@@ -11,14 +11,18 @@ import (
 
 func TestALargeOutageThatIsWhollyMendedClosesSoonAfterItsHold(t *testing.T) {
 	s := newScene(t, cut)
-	s.refuse("ams", 250)
-	s.then(brokenWay, time.Minute)
+	home := s.way(homeWay...)
+	s.run(time.Second)
+	s.move("ams", 500, home, s.way(brokenWay...))
+	traced, inferred := s.paths[:200], s.paths[200:]
+	for _, p := range inferred { // their checks have yet to come
+		p.Route, p.Current, p.Staleness = home, new(false), api.Staleness_STALENESS_SUSPECTED
+	}
+	s.trace(traced, brokenWay)
+	s.run(time.Minute)
 	s.end(api.EventStatus_EVENT_STATUS_UNDONE)
 	s.run(time.Second)
-	s.trace(s.paths[:200], homeWay)
-	for _, p := range s.paths[200:] {
-		p.Current = new(false) // its check has yet to come
-	}
+	s.trace(traced, homeWay)
 	s.run(pastHold)
 	s.expect("opened closed")
 }
