@@ -40,7 +40,7 @@ var issues = map[string]show{
 	"slow-across-failover":       goTest("internal/quality", "TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual"),
 	"faint-signs-found-in-part":  goTest("internal/plan", "TestFaintSignsAreFoundWholeOnSixtySeeds"),
 	"silent-customer-refused":    goTest("internal/plan", "TestARouterThatHasAlwaysRefusedOthersBeginsToRefuseSilentDestinations"),
-	"silent-customer-dropped":    goTest("internal/plan", "TestABlackHoleOfSilentDestinationsWhoseRoutersAnswerOnlyOtherShardsIsAnEvent"),
+	"silent-customer-dropped":    goTest("internal/plan", "TestABlackHole(OfSilentDestinationsWhoseRoutersAnswerOnlyOtherShards|ThatTakesOnlyTheLastRouterOfSomeSilentDestinations)IsAnEvent"),
 	"last-router-rations":        goTest("internal/plan", "TestALastRouterWhoseRationOneShardUsesUpIsNoEvent"),
 	"slight-steps-never-page":    goTest("internal/alert/oncall", "TestAStepOfUnderASixteenthOfARuleCompletesItsSum"),
 	"paged-on-inference":         goTest("internal/alert/oncall", "TestPathsThatAreOnlyInferredFromAFewDarkOnesDoNotPage"),

@@ -15,5 +15,6 @@ func TestFaintSignsAreFoundWholeOnSixtySeeds(t *testing.T) {
 	usual := *seeds
 	*seeds = 60
 	t.Cleanup(func() { *seeds = usual })
+	t.Run("ration", TestRationedRefusalsOfSilentDestinationsAreAnEvent)
 	t.Run("balancer", TestAShiftOfTheHopsBeyondABalancerIsAnEvent)
 }

@@ -238,3 +238,19 @@ func TestAStandstillIsNoRepairOfRationedRefusals(t *testing.T) {
 		}
 	})
 }
+
+func TestLoopsBeyondAGapAreFoundOnSixtySeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays 60 stories")
+	}
+	usual := *seeds
+	*seeds = 60
+	t.Cleanup(func() { *seeds = usual })
+	t.Run("loop", func(t *testing.T) {
+		play(t, provider, func(w *world) {
+			silentCustomer(w.nameOrigins())
+			w.reroute(customer, "drop", "loop")
+			w.awaitEvent(40*second, 1)
+		})
+	})
+}

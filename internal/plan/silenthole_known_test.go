@@ -22,3 +22,11 @@ func TestALastRouterWhoseRationOneShardUsesUpIsNoEvent(t *testing.T) {
 	wantNoEventOfRations(t, 3, 1, "b1 b-0")
 	wantNoEventOfRations(t, 3, 1, "a4 b1 b-0")
 }
+
+func TestABlackHoleThatTakesOnlyTheLastRouterOfSomeSilentDestinationsIsAnEvent(t *testing.T) {
+	play(t, hundreds(3), func(w *world) {
+		w.run(65 * second)
+		w.reroute(func(p path) bool { return p.dest < 50 }, "b-0", "drop")
+		w.awaitEvent(time.Minute, 1)
+	})
+}

@@ -16,3 +16,5 @@
 **Result.** Of 200 stories on fresh seeds, 10 failed before and none after.
 
 **Cost.** Paths that gave no answer are asked for a refusal, one at a time, in an outage's first three minutes.
+
+**Afterwards** an independent model asked for the sweep of sixty seeds to be kept. With the later fixes, seed 36 of one ration left a path stored as cut off, so that part is a known issue again.

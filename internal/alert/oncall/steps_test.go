@@ -89,3 +89,14 @@ func TestAnOutageThatShrinksIsSummedWithTheStepBesideIt(t *testing.T) {
 		t.Errorf("with 20 paths dark, the alerts are %v", list)
 	}
 }
+
+func TestAnOutageThatIsRefusedInStepsTooSmallForARulePages(t *testing.T) {
+	s := newScene(t, fifteen)
+	s.watcher.host = twoEvents{scene: s}
+	for range 2 {
+		s.drop(2, 3)
+		s.paths[0].NewRoute.Stop = api.Stop_STOP_UNREACHABLE // they share it
+		s.run(time.Minute)
+	}
+	s.expect("opened")
+}

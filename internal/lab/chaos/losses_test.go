@@ -254,5 +254,8 @@ func TestOnlyAReportOfALeaversLastRunPutsOffTheLoss(t *testing.T) {
 		if lost := listener.life.node.Lost(1); (lost != "") != restarted || len(s.result.Broken) > 0 {
 			t.Errorf("with a later run %v, it says %q: %v", restarted, lost, s.result)
 		}
+		if listener.life.missesLeaver(1) != restarted {
+			t.Errorf("with a later run %v, the check allows a loss: %v", restarted, !restarted)
+		}
 	}
 }
