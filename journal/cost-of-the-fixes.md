@@ -64,3 +64,16 @@ The cost in cores is 12%, as it was after the first batch, and it is still not p
 
 `eval` played that failure once at each commit, with 40 vantage points, 25,000 destinations and 30,000 paths moved. `not_current_but_true` was 7,078 at `acafab4` and 10,141 at `07a47d18`.
 Of those, 2,648 were in question only because no probe had found them back after the undo, as `d290386c` intends. That is most of the rise. Full size was not broken down.
+
+## The fixes to repeated traces
+
+The same scenario ran in the same way, just before and after [those three fixes](bugs/traces-repeated-across-failovers.md). The planner's later fixes have not been run at full size.
+
+| | Before | After |
+|---|---|---|
+| `reissued_probes` | 1, 1, 16 | 0, 0, 7 |
+| Cores of the busiest server | 4.4, 4.5, 4.3 | 4.6, 4.5, 4.0 |
+| p99 of reads, ms | 153, 164, 120 | 158, 175, 97 |
+| `false_events` | 1, 0, 2 | 3, 2, 3 |
+
+Three runs cannot show that they helped at this size.

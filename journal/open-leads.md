@@ -2,9 +2,11 @@
 
 Faults that independent models saw while testing format 3, and that have neither a fix nor a test in `knownissues`. Delete a line when it gets either.
 
-**Promises**, at commit b626ec7b. None has been traced.
+**Promises**
 - `bench` counts two requests on either side of an undo as a repeat, if a failover lies between. The lists of alerts and windows [may still repeat a trace](bugs/traces-repeated-across-failovers.md) that was stored over 2 s late.
 - `bench scenarios/failover.yaml` still has `reissued_probes` in 1 run of 3: [two requests for one path, 12 to 27 s apart](bugs/traces-repeated-across-failovers.md).
+  The true routes of five such paths had changed only once, so the second trace was probably waste.
+- A prober that stops sending, and falls silent just before it would say so, keeps current routes for up to 10 s.
 
 **Delay**
 - In four recorded runs, a slow link was guessed two links from the true one, which is more than "on or near".
@@ -75,3 +77,6 @@ Each was seen on real programs, but has no script that repeats it, or was not fo
 - An address that is added by hand in a customer's synced prefix has no `customer` label. A sync's summary counts a prefix twice if it is both withdrawn and tracked by hand.
 - With dampening, FRR's MRT dump seems to hold withdrawn routes, which are then synced.
 - An inventory's `Local Interface`, `Site Code` and `slot` columns are passed over. The page takes a label's value that holds `=` for a key and a value, unless `*=` is put before it.
+- An outage of 180 paths whose destinations never answer can open with all 450 paths reported (2 runs of 3). Its alert's count was right.
+- Two restarts of a prober, 3 s apart, hand its lease to a standby even if that cannot measure, which left 24 s unwatched (once).
+- Traces for a window's all-clear are a sample, and can miss a few moved paths among thousands.
