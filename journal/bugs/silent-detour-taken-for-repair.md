@@ -6,8 +6,10 @@
 
 **Cause.** Checks of the site drew no reply, so the panel had paths traced. A silent hop matches any, so each trace equalled its path's old route and voted for the undo.
 
-**Fix.** A trace that differs from the old route only by silence at the event's own hops gives no vote. Outages are exempt, since getting through is their evidence.
+**Fix.** A trace that differs from the old route only by silence at the event's own hops gives no vote, if the detour is as long as the old route. Outages are exempt, since getting through is their evidence.
 
 **Test.** `TestADetourWhoseRouterFallsSilentIsNoRepair`, which also wants the true repair seen.
 
 **Cost.** If a mended router no longer answers traceroutes, and nothing else tells its way from the detour, the event stays open until it settles. A panel's trace with a silent hop reads its old route once more.
+
+**What failed.** Without the test of length, `TestAFaultThatHealsOntoASilentHopIsUndone` failed: a longer detour has visibly ended.
