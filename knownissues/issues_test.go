@@ -56,6 +56,7 @@ var issues = map[string]show{
 	"over-hop-cap":               goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"settled-outage-pages-again": goTest("internal/plan", "TestAnOutageThatSettlesWithPathsUntracedStaysOneEvent"),
 	"large-repair-closes-late":   goTest("internal/alert/oncall", "TestALargeOutageThatIsWhollyMendedClosesSoonAfterItsHold"),
+	"silent-detour-undoes":       goTest("internal/plan", "TestADetourWhoseRouterFallsSilentIsNoRepair"),
 	"stars-by-import-order":      goTest("internal/store/shard", "TestStarsAreSetAsideThoughALaterImportCameFirst"),
 	"addresses-never-freed":      goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }

@@ -6,10 +6,12 @@
 
 **Cause.** Checks of the site drew no reply, so the panel had paths traced. A silent hop matches any, so each trace equalled its path's old route and voted for the undo.
 
-**Fix.** A trace that differs from the old route only by silence at the event's own hops gives no vote, if the detour is as long as the old route. Outages are exempt, since getting through is their evidence.
+**Tried, and undone.** [The patch](silent-detour-taken-for-repair.patch) gives no vote to a trace that differs from the old route only by silence at the event's own hops.
+Its first form failed `TestAFaultThatHealsOntoASilentHopIsUndone`, so it was narrowed to detours as long as the old route. The finder's script then passed, and 24 paired drawn runs showed no difference beyond chance.
 
-**Test.** `TestADetourWhoseRouterFallsSilentIsNoRepair`, which also wants the true repair seen.
+A second model showed the price, on the first form. Where the mended router does not answer, the event stayed open, and the link's next failure got no page. The narrow form still leaves such an event open if its detour is as long.
+Both cases give the same traces, and a missed page is the worse mistake.
 
-**Cost.** If a mended router no longer answers traceroutes, and nothing else tells its way from the detour, the event stays open until it settles. A panel's trace with a silent hop reads its old route once more.
+**Not built.** Closing the round as `repair_unseen` would be true in both cases.
 
-**What failed.** Without the test of length, `TestAFaultThatHealsOntoASilentHopIsUndone` failed: a longer detour has visibly ended.
+**Test.** `TestADetourWhoseRouterFallsSilentIsNoRepair`, which is expected to fail (`silent-detour-undoes`).

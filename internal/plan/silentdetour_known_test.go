@@ -1,3 +1,5 @@
+//go:build knownissues
+
 package plan_test
 
 import (
