@@ -80,3 +80,8 @@ Each was seen on real programs, but has no script that repeats it, or was not fo
 - An outage of 180 paths whose destinations never answer can open with all 450 paths reported (2 runs of 3). Its alert's count was right.
 - Two restarts of a prober, 3 s apart, hand its lease to a standby even if that cannot measure, which left 24 s unwatched (once).
 - Traces for a window's all-clear are a sample, and can miss a few moved paths among thousands.
+
+These two repeat every time.
+
+- If a prober restarts during a window without its IPv6 source address, the window says that every path is back, though those paths are unwatched.
+- When a site is cut off at its window's end, `window_ended` comes after about 50 s, where it took 20 before [traces were wanted](bugs/unwatched-window-all-clear.md).
