@@ -147,6 +147,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [What the flaky tests were](flaky-tests.md)
 - [A CI of ten minutes](quick-ci.md)
 - [Checking that an upgrade rolls](guarding-upgrades.md)
+- [What begins at cluster version 3](third-version.md)
 - [What the fixes since 0.3.0 cost at full size](cost-of-the-fixes.md)
 - [Telling silence from a rationed refusal](rationed-refusals.md)
 - [Open leads](open-leads.md)

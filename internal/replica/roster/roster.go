@@ -69,6 +69,8 @@ type Roster struct {
 const (
 	FirstVersion = 1 + iota
 	SecondVersion
+	// journal/third-version.md lists what begins at ThirdVersion.
+	ThirdVersion
 
 	// LatestVersion is the latest that this build can follow.
 	LatestVersion = iota
