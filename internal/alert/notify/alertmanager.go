@@ -35,6 +35,8 @@ type Posted struct {
 	GeneratorURL string            `json:"generatorURL,omitempty"`
 	// UpdatedAt is when an Alertmanager was last given the alert. It sets that itself.
 	UpdatedAt time.Time `json:"updatedAt,omitzero"`
+	// of is the part of the state that it tells of.
+	of any
 }
 
 // Alerts returns what an Alertmanager should hold: an alert for each rule that has matched an event or a degraded link,
@@ -49,7 +51,7 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 			p := Posted{
 				Labels:      maps.Clone(a.Postings[rule].Labels),
 				Annotations: map[string]string{"summary": m.GetSummary(), "description": m.GetDetails(), "occurrences": fmt.Sprint(m.GetOccurrences())},
-				StartsAt:    a.Opened.Std(), GeneratorURL: a.Link(cfg),
+				StartsAt:    a.Opened.Std(), GeneratorURL: a.Link(cfg), of: a,
 			}
 			// These are no labels, since an event's place may change as more is found.
 			if l := m.GetDescription().GetEvent().GetLocality(); l != nil {
@@ -79,7 +81,7 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 			out = append(out, Posted{
 				Labels:      map[string]string{"alertname": "PathsNotBack", "window": w.Plan.Is.GetName(), "severity": "warning"},
 				Annotations: map[string]string{"summary": show.Aftermath(w.Plan.Is)},
-				StartsAt:    starts.Std(), EndsAt: ends.Std(), GeneratorURL: w.Link(cfg),
+				StartsAt:    starts.Std(), EndsAt: ends.Std(), GeneratorURL: w.Link(cfg), of: w,
 			})
 		}
 	}
@@ -87,7 +89,7 @@ func (r *Receiver) Alerts(cfg alert.Config, s *alert.State, now route.Time) (out
 		out = append(out, Posted{
 			Labels:      map[string]string{"alertname": "AlertsMissed", "notice": n.GetId(), "severity": "warning"},
 			Annotations: map[string]string{"summary": n.GetSummary(), "description": alert.MissedText(n.GetMissed())},
-			StartsAt:    n.GetAt().AsTime(), EndsAt: now.Add(toldFor).Std(), GeneratorURL: n.GetUrl(),
+			StartsAt:    n.GetAt().AsTime(), EndsAt: now.Add(toldFor).Std(), GeneratorURL: n.GetUrl(), of: n,
 		})
 	}
 	return out
@@ -98,7 +100,7 @@ func (r *Receiver) degraded(cfg alert.Config, a *alert.Degraded, rule string, no
 	p := Posted{
 		Labels:      maps.Clone(a.Postings[rule].Labels),
 		Annotations: map[string]string{"summary": d.GetSummary(), "description": "It carries " + show.Count(d.GetPaths(), "path") + "."},
-		StartsAt:    a.Opened().Std(), GeneratorURL: a.Link(cfg),
+		StartsAt:    a.Opened().Std(), GeneratorURL: a.Link(cfg), of: a,
 	}
 	maps.DeleteFunc(p.Labels, func(_, value string) bool { return value == "" })
 	if a.Closed != 0 {
@@ -113,6 +115,9 @@ func (r *Receiver) Post(ctx context.Context, now route.Time, wall time.Time, ale
 	for i := range alerts {
 		a := &alerts[i]
 		a.StartsAt, a.EndsAt = a.StartsAt.Add(skew), cmp.Or(a.EndsAt, now.Add(ValidFor).Std()).Add(skew)
+		if a.EndsAt.Before(a.StartsAt) { // which it refuses. A rule may have ended before its alert opened anew.
+			a.StartsAt = a.EndsAt
+		}
 	}
 	body, err := json.Marshal(alerts)
 	if err != nil {

@@ -32,6 +32,18 @@ func (r Refusal) Error() string {
 	return fmt.Sprintf("it answered %d %s", int(r), http.StatusText(int(r)))
 }
 
+// ofContents reports whether a receiver may take other contents than those that it has refused.
+func ofContents(err error) bool {
+	status, answered := errors.AsType[Refusal](err)
+	return answered && status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable
+}
+
+// AsksForQuiet returns how long a receiver wants nothing at all. A pause that comes with another status is for that request alone.
+func AsksForQuiet(err error) (time.Duration, bool) {
+	pause, asked := errors.AsType[Pause](err)
+	return time.Duration(pause), asked && !ofContents(err)
+}
+
 // Pause is how long a receiver has asked to be left alone.
 type Pause time.Duration
 

@@ -3,7 +3,6 @@ package oncall
 import (
 	"context"
 	"fmt"
-	"reflect"
 	"sync"
 	"time"
 
@@ -44,35 +43,30 @@ func tellingOf(r *notify.Receiver) string { return fmt.Sprintf("telling receiver
 // courier serves an Alertmanager.
 type courier struct {
 	*Desk
-	cfg alert.Config
-	to  *notify.Receiver
-	// posted is what an Alertmanager last accepted from this server.
-	posted   []notify.Posted
-	postedAt time.Time
+	cfg        alert.Config
+	to         *notify.Receiver
+	mirror     notify.Mirror
+	complained time.Time
 }
 
-// toAlertmanager sends all its alerts when one changes, and each minute.
+// toAlertmanager brings it up to date, and notes what it has accepted.
 func (c *courier) toAlertmanager(ctx context.Context) error {
 	state, now, err := c.readAlerts(ctx)
 	if err != nil {
 		return err
 	}
-	alerts := c.to.Alerts(c.cfg, state, now)
-	owed := state.Owes(c.to.Name)
-	if !owed && (len(alerts) == 0 || reflect.DeepEqual(alerts, c.posted) && time.Since(c.postedAt) < notify.RepeatEvery) {
+	accepted, err := c.mirror.Update(ctx, c.to, c.cfg, state, now, time.Now())
+	if accepted == nil {
+		return err
+	} else if err != nil { // to rest would hold back the others
+		c.complain(&c.complained, tellingOf(c.to), err)
+	}
+	if !accepted.Owes(c.to.Name) {
 		return nil
 	}
-	if len(alerts) > 0 {
-		if err := c.to.Post(ctx, now, time.Now(), alerts); err != nil {
-			return err
-		}
-	}
-	if owed {
-		_, err = c.changeAlerts(ctx, func(_ route.Time, s *alert.State) error {
-			s.Posted(c.to.Name, state, now)
-			return nil
-		})
-	}
-	c.posted, c.postedAt = alerts, time.Now()
+	_, err = c.changeAlerts(ctx, func(_ route.Time, s *alert.State) error {
+		s.Posted(c.to.Name, accepted, now)
+		return nil
+	})
 	return err
 }

@@ -79,7 +79,8 @@ func (c *webhookCourier) step(ctx context.Context) error {
 		c.busy[subject] = true
 		c.sending.Go(func() {
 			err, rest := c.send(ctx, state, waiting[subject]), min(2*cmp.Or(last.rest, tick), longestRest-tick)
-			c.done <- errand{subject, err, rest, time.Now().Add(rest)}
+			pause, _ := errors.AsType[notify.Pause](err)
+			c.done <- errand{subject, err, rest, time.Now().Add(max(rest, time.Duration(pause)))}
 		})
 	}
 	return nil
@@ -94,8 +95,8 @@ func (c *webhookCourier) collect() {
 			continue
 		}
 		c.failing[e.subject] = e
-		if pause, asked := errors.AsType[notify.Pause](e.err); asked && time.Duration(pause) > time.Until(*c.resume) {
-			*c.resume = time.Now().Add(time.Duration(pause))
+		if pause, asked := notify.AsksForQuiet(e.err); asked && pause > time.Until(*c.resume) {
+			*c.resume = time.Now().Add(pause)
 		}
 		c.complain(&c.complained, tellingOf(c.to), e.err)
 	}
@@ -113,8 +114,8 @@ func (c *webhookCourier) send(ctx context.Context, state *alert.State, notices [
 		done := (*alert.State).Accepted
 		if err := c.to.Send(ctx, time.Now(), n.GetId(), message); errors.Is(err, notify.ErrNothingToSend) {
 			done = (*alert.State).Skipped
-		} else if pause, asked := errors.AsType[notify.Pause](err); asked && !c.host.Upgrading() {
-			return errors.Join(err, c.note(ctx, func(now route.Time, s *alert.State) { s.Pause(c.to.Receiver, now, now.Add(time.Duration(pause))) }))
+		} else if pause, asked := notify.AsksForQuiet(err); asked && !c.host.Upgrading() {
+			return errors.Join(err, c.note(ctx, func(now route.Time, s *alert.State) { s.Pause(c.to.Receiver, now, now.Add(pause)) }))
 		} else if err != nil {
 			return err
 		}
