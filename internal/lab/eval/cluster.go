@@ -14,7 +14,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
-// cluster is the catalog and the shards, each with one replica that never fails.
+// cluster is the catalog and the shards, each with one replica that loses nothing.
 type cluster struct {
 	catalog *catalog.State
 	pool    *lead.Pool
@@ -25,6 +25,8 @@ type cluster struct {
 
 // member is one shard and its leader.
 type member struct {
+	index  int
+	term   probe.Term
 	state  *shard.State
 	rows   *shard.MemRows
 	leader *lead.Leader
@@ -47,7 +49,14 @@ func (c *cluster) api(clock func() route.Time) *query.Service {
 }
 
 // step is one round of the leader, which begins at one moment and has committed at another.
-func (m *member) step(cat *catalog.State, begun, committed lead.Now) error {
+func (m *member) step(r *Run, begun, committed lead.Now) error {
+	if r.suffers(Election, r.now, m.vps...) {
+		m.report = nil
+		for _, v := range m.vps {
+			v.call = nil
+		}
+		return nil
+	}
 	if m.report != nil {
 		m.leader.Hear(begun, m.report, m.news)
 	}
@@ -62,32 +71,53 @@ func (m *member) step(cat *catalog.State, begun, committed lead.Now) error {
 		}
 		callers, calls, v.call = append(callers, v), append(calls, v.call), nil
 	}
-	m.leader.Brief(cat)
-	round := m.leader.Begin(begun, calls)
-	m.report = m.leader.Report(begun)
+	m.leader.Brief(r.cluster.catalog)
+	stalled := r.suffers(Stall, r.now, m.vps...)
+	var round *lead.Round
+	if stalled {
+		round, m.report = m.leader.Open(begun, calls), nil
+	} else {
+		round, m.report = m.leader.Begin(begun, calls), m.leader.Report(begun)
+	}
+	if m.report != nil {
+		r.tap(m.index, "report", m.report)
+	}
 	if round.Entry == nil {
 		return nil
 	}
+	if round.Entry.Decisions != nil {
+		r.tap(m.index, "decisions", round.Entry.Decisions)
+	}
 	m.meter.Hear(round.Entry.Saves)
-	replies := m.leader.Finish(committed, round, m.state.Do(round.Entry, m.rows))
+	m.leader.Stored(round, m.state.Do(round.Entry, m.rows))
+	replies := m.leader.Acknowledge(committed, round)
+	if !stalled {
+		m.leader.Plan(committed)
+	}
+	m.leader.Deliver(round, replies)
 	for i, v := range callers {
-		v.reply = &replies[i]
+		if v.reply = &replies[i]; len(v.reply.Orders) > 0 && r.cfg.Tap != nil {
+			r.tap(m.index, "orders to "+string(r.net.VPs[v.index].Name), v.reply.Orders)
+		}
 	}
 	return nil
 }
 
-func (c *cluster) stepCatalog(now route.Time) {
+func (r *Run) stepCatalog(now route.Time) {
+	c, vacant := r.cluster, r.suffers(PoolElection, r.now, r.vps...)
 	for _, m := range c.members {
-		if m.report != nil {
+		if m.news = nil; m.report != nil && !vacant {
 			m.news = c.pool.Exchange(now, m.report)
+			r.tap(m.index, "news", m.news)
 		}
 	}
-	if now.Sub(c.decided) < lead.DecideEvery {
+	if vacant || now.Sub(c.decided) < lead.DecideEvery {
 		return
 	}
 	c.decided = now
 	c.pool.Brief(c.catalog)
 	if entry := c.pool.Decide(now); entry != nil {
+		r.tap(0, "events", entry.Events)
 		c.catalog.Do(entry)
 	}
 }

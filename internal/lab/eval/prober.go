@@ -70,6 +70,9 @@ func (v *vantagePoint) step(r *Run, at time.Duration) {
 	if v.core.Due(now) {
 		v.call = new(v.core.Request(now))
 	}
+	if r.suffers(Cut, at, v) {
+		v.call = nil
+	}
 }
 
 // receive hands the prober the replies that have arrived by a time.
