@@ -72,7 +72,7 @@ type view struct {
 
 // update takes in some routes, unless they are a VRF's or what a router sends. Two readings are both kept until one is ruled out.
 func (a *announced) update(from source, readings []reading, origin route.ASN, withdrawn bool) {
-	if from.peer.distinguisher != 0 || from.outward {
+	if !from.peer.global() || from.outward {
 		return
 	}
 	a.mu.Lock()

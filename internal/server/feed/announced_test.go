@@ -64,6 +64,8 @@ func TestASyncReadsRoutesAsTheirSessionWritesThem(t *testing.T) {
 	}
 	accepted := peer
 	accepted.Flags = bmp.BMP_PEER_FLAG_POST_POLICY
+	vrf, instance := peer, peer
+	vrf.PeerType, instance.PeerType = bmp.BMP_PEER_TYPE_L3VPN, bmp.BMP_PEER_TYPE_LOCAL
 	const p = "198.18.1.0/24"
 	one, pair := send(peer, p, ""), send(peer, p+" 198.18.2.0/24", "")
 	for name, c := range map[string]struct {
@@ -74,6 +76,7 @@ func TestASyncReadsRoutesAsTheirSessionWritesThem(t *testing.T) {
 		"ids for another family":  {[]string{peerUp(both, both), six("3fff:410:3fff::/48")}, "[3fff:410:3fff::/48:0]"},
 		"ids in doubt":            {[]string{peerUp(both, both), pair}, "both with path ids and without"},
 		"ids agreed and not sent": {[]string{peerUp(both, both), send(peer, "198.18.3.0/25", ""), one}, "[" + p + ":0 198.18.3.0/25:0]"},
+		"instances numbered zero": {[]string{one, send(vrf, "198.18.2.0/24", ""), send(instance, "198.18.3.0/24", "")}, "[" + p + ":0]"},
 		"an odd prefix":           {[]string{send(peer, "128.0.0.0/1 "+p, "")}, "[128.0.0.0/1:0 " + p + ":0]"},
 		"damage":                  {[]string{one[:len(one)-4] + "\xffxxx", one}, "could not be read"},
 		"two bytes and no flag":   {[]string{peerUp(0, 0), send(peer, p, "\x02\x02\x00\x09\x00\x07")}, p + ":7]"},

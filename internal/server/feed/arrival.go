@@ -17,6 +17,8 @@ const (
 	longestArrival = 10 * time.Minute
 	// prefixMarks holds an arrival to 256 KB. At the end of a full table, most new prefixes still get a new mark.
 	prefixMarks = 1 << 21
+	// mostTables bounds the families of one peer that are followed only for their arrival.
+	mostTables = 64
 )
 
 // arrival is how far the first sending of a table has come.
@@ -28,7 +30,11 @@ type arrival struct {
 }
 
 // grows marks some prefixes, and reports whether any is new. One that merely changes is no sign of more to come.
-func (a arrival) grows(readings []reading) (grew bool) {
+// Routes of a family that is not read share one mark.
+func (a arrival) grows(sent routes, readings []reading) (grew bool) {
+	if !sent.wanted() {
+		return a.named.CheckedAdd(crc32.ChecksumIEEE(sent.data) % prefixMarks)
+	}
 	var raw []byte
 	for _, r := range readings {
 		for _, p := range r.paths {
@@ -40,8 +46,11 @@ func (a arrival) grows(readings []reading) (grew bool) {
 }
 
 // arrives notes some routes of a table, or its End-of-RIB (RFC 7854, 3.3).
-func (s *session) arrives(now time.Time, p *peering, table rib, readings []reading, end bool) {
+func (s *session) arrives(now time.Time, p *peering, table rib, sent routes, readings []reading) {
 	was, begun := p.arrivals[table]
+	if !begun && !table.wanted() && len(p.arrivals) >= mostTables {
+		return
+	}
 	if !begun {
 		was = arrival{roaring.New(), now}
 		s.unended++
@@ -50,10 +59,10 @@ func (s *session) arrives(now time.Time, p *peering, table rib, readings []readi
 	case was.named == nil || now.Sub(s.began) > longestArrival:
 		p.arrivals[table] = arrival{last: was.last}
 		return
-	case end:
+	case sent.data.Empty():
 		s.unended--
 		p.arrivals[table] = arrival{last: now}
-	case was.grows(readings): // even after a pause, which may have been the network's or this server's
+	case was.grows(sent, readings): // even after a pause, which may have been the network's or this server's
 		p.arrivals[table] = arrival{was.named, now}
 	default:
 		return

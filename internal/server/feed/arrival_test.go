@@ -18,16 +18,23 @@ func TestATableIsWholeAtItsEndOrAPause(t *testing.T) {
 		'4': monitor(peer, bgp.NewEndOfRib(bgp.RF_IPv4_UC)),
 		'6': monitor(peer, bgp.NewEndOfRib(bgp.RF_IPv6_UC)),
 	}
+	messages['V'] = monitor(peer, bgp.NewEndOfRib(bgp.RF_IPv4_VPN))
+	messages['E'] = monitor(peer, bgp.NewEndOfRib(bgp.RF_EVPN))
+	messages['o'] = monitor(peer, bgp.NewBGPUpdateMessage(nil, []bgp.PathAttributeInterface{bgp.NewPathAttributeOrigin(0)}, nil))
 	// Each letter is a second. An r is a new prefix, while a and w announce and withdraw the same one.
+	// An m is a new prefix of a family that is not read, and an o has an attribute but no route.
 	for story, whole := range map[string]bool{
 		"rrrrrr": false, "rr6rrrr": false, "rr4rrrr": true, "rr...": true, "rr...rr": false, "rr...rr..": true,
 		"rrawawa": true, "rraaaa": true, "awawarr": false, "arwrarwr": false,
+		"mrrrrr": false, "rVrrrr": false, "rErrrr": false, "rorrrr": false, "r4mmmm": false, "r4mm..": true, "r4V..": true,
 	} {
 		f := unplugged()
 		s := f.newSession(ip("192.0.2.1"))
 		now := s.began
 		for i, letter := range story {
 			messages['r'] = monitor(peer, bgp.NewBGPUpdateMessage(nil, nil, nlri(fmt.Sprintf("198.19.%d.0/24", i))))
+			multicast := must(bgp.NewPathAttributeMpReachNLRI(bgp.RF_IPv4_MC, nlri(fmt.Sprintf("198.19.%d.0/24", i)), ip("192.0.2.2")))
+			messages['m'] = monitor(peer, bgp.NewBGPUpdateMessage(nil, []bgp.PathAttributeInterface{multicast}, nil))
 			if m, sent := messages[letter]; sent {
 				s.hear(now, []byte(m))
 			}

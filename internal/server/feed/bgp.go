@@ -2,6 +2,7 @@ package feed
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
 	"golang.org/x/crypto/cryptobyte"
@@ -40,13 +41,26 @@ type routes struct {
 	nextHop, asPath, as4Path cryptobyte.String
 }
 
-// routesIn returns those of an UPDATE, as far as it can be read.
+// routesIn returns those of an UPDATE, of any family, as far as it can be read.
+// An End-of-RIB (RFC 4724, 2) is a withdrawal of nothing, and no other part is returned empty.
 func routesIn(data cryptobyte.String) (all []routes, ok bool) {
 	var withdrawn, attributes cryptobyte.String
 	body, ok := readBGP(&data, bgp.BGP_MSG_UPDATE)
 	if !ok || !body.ReadUint16LengthPrefixed(&withdrawn) || !body.ReadUint16LengthPrefixed(&attributes) {
 		return nil, false
 	}
+	if withdrawn.Empty() && attributes.Empty() && body.Empty() {
+		return []routes{{family: unicast4, withdrawn: true}}, true
+	}
+	all, ok = partsOf(withdrawn, attributes, body)
+	if ok && len(all) == 3 && all[2].withdrawn && all[2].data.Empty() && withdrawn.Empty() && body.Empty() {
+		return all[2:], true
+	}
+	return slices.DeleteFunc(all, func(r routes) bool { return r.data.Empty() }), ok
+}
+
+// partsOf returns an UPDATE's two fields for IPv4, and then each attribute that has routes.
+func partsOf(withdrawn, attributes, body cryptobyte.String) (all []routes, ok bool) {
 	all = []routes{{family: unicast4, withdrawn: true, data: withdrawn}, {family: unicast4, data: body}}
 	for !attributes.Empty() {
 		var flags, kind uint8
@@ -76,9 +90,7 @@ func routesIn(data cryptobyte.String) (all []routes, ok bool) {
 		if !r.data.ReadUint16(&r.afi) || !r.data.ReadUint8(&r.safi) || !r.withdrawn && (!r.data.ReadUint8LengthPrefixed(&r.nextHop) || !r.data.Skip(1)) {
 			return all, false
 		}
-		if r.wanted() {
-			all = append(all, r)
-		}
+		all = append(all, r)
 	}
 	return all, true
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +58,11 @@ func keyOf(h bmp.BMPPeerHeader) peerKey {
 		key.id, key.as = h.PeerBGPID, h.PeerAS
 	}
 	return key
+}
+
+// global reports whether a peer's routes are in the router's main table. Any distinguisher may name another instance's peer, even zero.
+func (k peerKey) global() bool {
+	return k.distinguisher == 0 && (k.kind == bmp.BMP_PEER_TYPE_GLOBAL || k.kind == bmp.BMP_PEER_TYPE_LOCAL_RIB)
 }
 
 func (f *Feeds) newSession(router netip.Addr) *session {
@@ -140,19 +144,18 @@ func (s *session) update(now time.Time, header bmp.BMPPeerHeader, body []byte) o
 	all, whole := routesIn(body)
 	if !whole {
 		s.announced.update(source{s, who.peer, ribOf(header, unicast4)}, nil, asn.Unread, false)
-	} else if !slices.ContainsFunc(all, func(r routes) bool { return !r.data.Empty() }) { // End-of-RIB (RFC 4724, 2)
-		s.arrives(now, peering, ribOf(header, all[len(all)-1].family), nil, true)
 	}
 	for _, r := range all {
-		if r.data.Empty() {
+		table := ribOf(header, r.family)
+		if r.data.Empty() || !r.wanted() { // a table that is not read may still stand before one that is
+			s.arrives(now, peering, table, r, nil)
 			continue
 		}
-		table := ribOf(header, r.family)
 		readings := peering.read(table, r)
 		if former, maybe := peering.replaced(now, table); maybe {
 			s.announced.mayHaveEnded(source{s, who.peer, former})
 		}
-		s.arrives(now, peering, table, readings, false)
+		s.arrives(now, peering, table, r, readings)
 		s.announced.update(source{s, who.peer, table}, readings, peering.origin(header, r), r.withdrawn)
 		whole = whole && len(readings) > 0
 		for _, reading := range readings {
