@@ -49,12 +49,24 @@ func (p Port) Names() []string {
 	return names
 }
 
-// Called reports whether a name is one of Names, in any case.
+// Called reports whether a name is one of Names, in any case, and with the interface's kind in any maker's spelling.
 func (p Port) Called(name string) bool {
 	if len(name) < len(p.Router) || !strings.EqualFold(name[:len(p.Router)], p.Router) {
 		return false // spares nearly all ports the making of their names
 	}
-	return slices.ContainsFunc(p.Names(), func(own string) bool { return strings.EqualFold(own, name) })
+	_, respelt := p.respelt(name)
+	return respelt || slices.ContainsFunc(p.Names(), func(own string) bool { return strings.EqualFold(own, name) })
+}
+
+// respelt reports whether a name that begins with the router's goes on to name the port itself, or the one that it is a unit of.
+func (p Port) respelt(name string) (itself, ok bool) {
+	rest := name[min(len(p.Router), len(name)):]
+	if p.Router == "" || p.Name == "" || rest == "" || rest[0] != ':' && rest[0] != ' ' {
+		return false, false
+	}
+	said, own := ParseName(rest[1:]), ParseName(p.Name)
+	itself = said.Covers(own) && said.unit == own.unit
+	return itself, itself || said.Covers(own) && said.unit == ""
 }
 
 // Own returns, in order, the addresses of the router or port that has a name. A port with none gives those of its sub-interfaces.
@@ -64,11 +76,17 @@ func (inv Inventory) Own(name string) (addrs []route.Addr) {
 			addrs = append(addrs, addr)
 		}
 	}
-	itself := func(addr route.Addr) bool {
-		return strings.EqualFold(name, inv.Ports[addr].Router+":"+inv.Ports[addr].Name)
+	asSpelt := func(p Port) bool {
+		return slices.ContainsFunc(p.Names(), func(own string) bool { return strings.EqualFold(own, name) })
 	}
-	if slices.ContainsFunc(addrs, itself) {
-		addrs = slices.DeleteFunc(addrs, func(addr route.Addr) bool { return !itself(addr) })
+	itself := func(p Port) bool {
+		is, _ := p.respelt(name)
+		return is
+	}
+	for _, better := range []func(Port) bool{asSpelt, itself} {
+		if worse := func(addr route.Addr) bool { return !better(inv.Ports[addr]) }; len(slices.DeleteFunc(slices.Clone(addrs), worse)) > 0 {
+			addrs = slices.DeleteFunc(addrs, worse)
+		}
 	}
 	slices.SortFunc(addrs, route.Addr.Compare)
 	return addrs

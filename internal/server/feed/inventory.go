@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/ports"
 )
 
 // inventory finds routers and their interfaces under the names by which their own messages call them.
@@ -24,26 +25,8 @@ type router struct {
 }
 
 type port struct {
-	portName
+	ports.Name
 	addr route.Addr
-}
-
-// portName is an interface's name in parts: "gi0/1.100" is of the kind "gi", with the number "0/1" and the unit "100".
-// A name without digits is all number.
-type portName struct{ kind, number, unit string }
-
-func splitName(name string) (n portName) {
-	at := max(strings.IndexFunc(name, unicode.IsDigit), 0)
-	n.kind = strings.Trim(name[:at], " -_")
-	n.number, n.unit, _ = strings.Cut(name[at:], ".")
-	return n
-}
-
-// covers reports whether a message about one interface concerns the other. Either kind may be abbreviated,
-// and an interface takes its units with it.
-func (n portName) covers(o portName) bool {
-	sameKind := n.kind == o.kind || min(len(n.kind), len(o.kind)) >= 2 && (strings.HasPrefix(n.kind, o.kind) || strings.HasPrefix(o.kind, n.kind))
-	return sameKind && (n.unit == o.unit || n.unit == "" || o.unit == "")
 }
 
 func newInventory(interfaces iter.Seq[*api.Interface]) *inventory {
@@ -57,12 +40,12 @@ func newInventory(interfaces iter.Seq[*api.Interface]) *inventory {
 		if inv.byName[name] == nil {
 			inv.byName[name] = &router{map[string][]port{}, addr}
 		}
-		r, p := inv.byName[name], port{splitName(strings.ToLower(in.GetName())), addr}
+		r, p := inv.byName[name], port{ports.ParseName(in.GetName()), addr}
 		if addr.Compare(r.addr) < 0 {
 			r.addr = addr
 		}
-		if inv.byAddress[addr] = r; p.number != "" {
-			r.ports[p.number] = append(r.ports[p.number], p)
+		if inv.byAddress[addr] = r; p.Number != "" {
+			r.ports[p.Number] = append(r.ports[p.Number], p)
 		}
 	}
 	short := map[string][]*router{}
@@ -121,7 +104,7 @@ func (r *router) interfacesAmong(words []string) (addrs []route.Addr) {
 			names = append(names, words[i-1]+word)
 		}
 		for _, name := range names {
-			if named := r.addressesOf(splitName(name)); len(named) > 0 {
+			if named := r.addressesOf(ports.ParseName(name)); len(named) > 0 {
 				addrs = append(addrs, named...)
 				break
 			}
@@ -130,9 +113,9 @@ func (r *router) interfacesAmong(words []string) (addrs []route.Addr) {
 	return addrs
 }
 
-func (r *router) addressesOf(name portName) (addrs []route.Addr) {
-	for _, p := range r.ports[name.number] {
-		if name.covers(p.portName) && len(addrs) < mostHops {
+func (r *router) addressesOf(name ports.Name) (addrs []route.Addr) {
+	for _, p := range r.ports[name.Number] {
+		if name.Covers(p.Name) && len(addrs) < mostHops {
 			addrs = append(addrs, p.addr)
 		}
 	}

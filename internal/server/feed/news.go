@@ -23,6 +23,8 @@ var linkState = regexp.MustCompile(strings.Join([]string{
 	// Or a sentence that says as much.
 	`[\s"':](link|interface|port|carrier|neighbou?r|nbr|peer|session to):?\s(.*\W)?(down|up|established)\b`,
 	`(lost|gained) carrier`,
+	// BFD speaks of little else, and each maker words it differently.
+	`[\s%|]bfdd?\d*(\[\d+\])?[\s:|](.*\W)?(down|up)\b`,
 }, "|"))
 
 // typed matches what comes before a logged command, which may name anything and is no news.
