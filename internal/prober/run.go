@@ -152,7 +152,7 @@ func (p *process) receive() {
 			return
 		}
 		reply, ok := p.Source.Flow.Parse(data)
-		if !ok {
+		if !ok || packet.Damaged(data) {
 			continue
 		}
 		now := p.now()

@@ -37,7 +37,7 @@ type hop struct {
 	code   uint8
 	rtt    time.Duration
 	labels []uint32
-	// nameless says that a router answered, but in the destination's name. It counts as silence, and needs no retry.
+	// nameless says that a router answered, but in the destination's name or from a placeholder. It counts as silence, and needs no retry.
 	nameless bool
 	// nth is the place, among the trace's packets, of the one that addr answered.
 	nth uint16
@@ -120,7 +120,7 @@ func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
 	case o.Purpose == probe.Discover:
 		t.style, t.start, t.charted = discovery, a.guess(o.Known), a.paths
 	case o.Known != nil && len(o.Known.Hops) <= route.MaxHops:
-		if t.known, t.spare = *o.Known, o.Spare; o.Kind == probe.Remap && o.TTLs[0] > 0 && len(t.known.Hops) > 0 && !stutters(t.known) {
+		if t.known, t.spare = (route.Trace{Route: *o.Known}).WithoutPlaceholders().Route, o.Spare; o.Kind == probe.Remap && o.TTLs[0] > 0 && len(t.known.Hops) > 0 && !stutters(t.known) {
 			t.style, t.start = local, min(int(o.TTLs[0]), route.MaxHops)
 		}
 	}
@@ -269,12 +269,26 @@ func (t *tracer) endsAt(ttl int) (route.Stop, bool) {
 		return route.Reached, true
 	case t.hops[ttl].kind == packet.Unreachable:
 		return route.Unreachable, true
-	case loopsAt(ttl, func(ttl int) route.Addr { return t.hops[ttl].addr }):
+	case loopsAt(ttl, t.heardAt) && (t.pairRecurs(ttl) || t.hops[farSlot].kind != packet.Arrived):
 		return route.Loop, true
 	case ttl == route.MaxHops:
 		return route.TooLong, true
 	}
 	return route.Gap, false
+}
+
+func (t *tracer) heardAt(ttl int) route.Addr { return t.hops[ttl].addr }
+
+// pairRecurs reports whether the two different hops that end at ttl also come in a row before. One address that recurs
+// may be several routers which share it, so that is no loop if the packet with the highest TTL arrives.
+func (t *tracer) pairRecurs(ttl int) bool {
+	here, before := t.heardAt(ttl), t.heardAt(ttl-1)
+	for earlier := 2; earlier < ttl && before.Answers() && before != here; earlier++ {
+		if t.heardAt(earlier) == here && t.heardAt(earlier-1) == before {
+			return true
+		}
+	}
+	return false
 }
 
 // loopsAt reports whether the hop at ttl closes a second lap. One address at a few TTLs in a row is no loop:

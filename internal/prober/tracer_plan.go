@@ -58,6 +58,9 @@ func (t *tracer) planRoute() {
 
 // planProof asks hops again until it is clear whether the route held still.
 func (t *tracer) planProof() {
+	if t.stop == route.Loop && !t.pairRecurs(t.last) {
+		t.ask(farSlot, fullTries)
+	}
 	t.planRepeats()
 	t.planLastSilence()
 	if !t.open && t.takeSecondLook() {

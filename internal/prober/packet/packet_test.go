@@ -90,6 +90,22 @@ func TestRepliesFromLinux(t *testing.T) {
 }
 
 // A balancer may hash the flow label, the ports, and for ICMP the type, code, checksum and identifier.
+func TestAnyFlippedBitOfAnICMPMessageShows(t *testing.T) {
+	for _, f := range linuxReplies(t) {
+		if Damaged(f.data) {
+			t.Errorf("Linux's %x is damaged", f.data)
+		}
+		if h, message, _ := parseIP(f.data); h.proto == protoICMP4 {
+			for bit := range 8 * len(message) {
+				if message[bit/8] ^= 1 << (bit % 8); !Damaged(f.data) {
+					t.Errorf("%x passes for whole", f.data)
+				}
+				message[bit/8] ^= 1 << (bit % 8)
+			}
+		}
+	}
+}
+
 func TestEveryProbeOfAPathLooksTheSameToABalancer(t *testing.T) {
 	eachFlow(t, func(t *testing.T, s Source, p Probe, _ route.Addr) {
 		s.Flow.Label = map[bool]uint32{false: 0xbeef5}[is4(p.Dest)]

@@ -2,6 +2,13 @@ package packet
 
 import "changewatch.dev/changewatch/internal/route"
 
+// Damaged reports whether an IP packet holds an ICMP message whose checksum is wrong. Linux checks that of ICMPv6 itself,
+// but gives IPv4's to raw sockets first. TCP's cannot be checked, since a virtual device may leave it unfinished.
+func Damaged(b []byte) bool {
+	h, message, ok := parseIP(b)
+	return ok && h.proto == protoICMP4 && checksum(sum(message)) != 0
+}
+
 // Parse reads an IP packet. It reports false if that is no reply to a probe of this flow.
 // It ignores the quoted source address, source port and checksum, which NAT rewrites.
 func (f Flow) Parse(b []byte) (Reply, bool) {
