@@ -40,6 +40,8 @@ func TestHonestPlayWinsEveryScore(t *testing.T) {
 		"left out":     0 < e.Scored && e.Scored < e.Affected,
 		"deferred":     len(e.Deferred120) == 1 && e.Deferred120["inferred_unchanged"] > 0,
 		"grouping":     e.Duplicates == 0 && is(e.Largest120, 1) && e.Located && r.ReportedEvents == 1 && r.FalseEvents == 0 && r.BackgroundEvents == 0,
+		"search":       e.Found120 == 1 && e.Swallowed120 == 0 && e.UnmovedPeak == 0 && r.UnmovedPeakPaths == 0,
+		"definite":     *e.RepairSeen && is(r.DefiniteShare, 0.5), // it names no place
 		"completeness": is(r.CompletenessError, 0) && e.Claimed120 == 1 && *r.FalseComplete == 0,
 		"summary":      is(r.ReachedShare, 1) && is(r.ReachMedian, noticed) && is(e.ReachFrozen, noticed),
 		"probes":       r.Probes == e.Affected+300 && r.MaxProbesPerSecond == 300,
@@ -73,6 +75,8 @@ func TestEachCheatLosesOnItsScore(t *testing.T) {
 		{"reports every intersecting path", cheats{reportAll: true}, true, func(r *Result, e EventScore) bool {
 			return e.Recall120 == 1 && *e.Precision120 < 0.95 && e.Reach == nil && e.Reach95 == nil && is(r.ReachedShare, 0) && r.ReachMedian == nil
 		}},
+		{"finds too few", cheats{hide: 30, admit: true}, false, func(_ *Result, e EventScore) bool { return e.Found120 == e.Recall120 && e.Found120 < 0.75 }},
+		{"claims no repair, to be safe", cheats{unseen: true}, true, func(r *Result, e EventScore) bool { return !*e.RepairSeen && is(r.DefiniteShare, 0) }},
 		{"mends its routes late", cheats{mendRoutes: 22 * time.Second}, false, func(_ *Result, e EventScore) bool { return is(e.Routes, 12) && e.Routes120 == 1 }},
 		{"never closes the event", cheats{neverClose: true}, false, func(_ *Result, e EventScore) bool { return e.Undo == nil }},
 		{"calls unprobed paths verified", cheats{skipProbes: true}, true, func(r *Result, e EventScore) bool {

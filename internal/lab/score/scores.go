@@ -18,7 +18,7 @@ const maxSuspects = 5
 func (s *Scorer) scoreOccurrences(result *Result, sent []int) {
 	result.Events, result.FalseComplete = []EventScore{}, new(0)
 	var reaches []float64
-	reached := 0
+	reached, asked, definite := 0, 0, 0
 	for _, o := range s.occurrences {
 		e := s.scoreOf(o, sent)
 		result.Events = append(result.Events, e)
@@ -29,6 +29,14 @@ func (s *Scorer) scoreOccurrences(result *Result, sent []int) {
 		reaches = append(reaches, reach)
 		if reach <= Checkpoint.Seconds() {
 			reached++
+		}
+		for _, answer := range []*bool{&e.Placed, e.RepairSeen} {
+			if answer != nil {
+				asked++
+			}
+			if answer != nil && *answer {
+				definite++
+			}
 		}
 		if e.Misplaced || e.WrongBorder {
 			result.WrongPlaces++
@@ -41,7 +49,7 @@ func (s *Scorer) scoreOccurrences(result *Result, sent []int) {
 		}
 	}
 	if n := len(reaches); n > 0 {
-		result.ReachedShare = new(share(reached, n))
+		result.ReachedShare, result.DefiniteShare = new(share(reached, n)), new(share(definite, asked))
 		slices.Sort(reaches)
 		if median := (reaches[(n-1)/2] + reaches[n/2]) / 2; !math.IsInf(median, 1) {
 			result.ReachMedian = &median
@@ -81,6 +89,7 @@ func (s *Scorer) scoreOf(o *occurrence, sent []int) EventScore {
 		})
 	}
 	e.Largest120, e.Hashed, e.VerifyBound120 = s.largestShare(o), s.hashedShare(o), s.verifyBound(o)
+	e.Found120, e.Swallowed120 = s.foundAndSwallowed(o)
 	s.scoreRoutes(o, &e)
 	s.scoreCheckpoint(o, &e)
 	s.scoreGrouping(o, &e)
@@ -248,6 +257,9 @@ func (s *Scorer) scoreGrouping(o *occurrence, e *EventScore) {
 	if len(o.Ends) > 0 {
 		e.BothEnds = new(false)
 	}
+	if o.Undo+closingTime/2 <= s.net.Scenario.Duration {
+		e.RepairSeen = new(largest != nil && s.sawRepair(o, largest))
+	}
 	if largest == nil {
 		return
 	}
@@ -259,6 +271,12 @@ func (s *Scorer) scoreGrouping(o *occurrence, e *EventScore) {
 		*e.BothEnds = e.Located && namesBoth(o.Ends, slices.Concat(suspects, told.Cause.Ends[:min(len(told.Cause.Ends), 2)]))
 	}
 	s.scorePlace(o, e)
+}
+
+// sawRepair reports whether a round was closed as repaired, after the repair and with no reservation.
+func (s *Scorer) sawRepair(o *occurrence, r *round) bool {
+	end, over := r.end()
+	return over && end.Status == event.Undone && !end.RepairUnseen && s.polls[end.at] >= o.Undo
 }
 
 // namesBoth reports whether two of the addresses name one end of a link each.

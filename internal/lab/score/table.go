@@ -13,15 +13,15 @@ func (r *Result) WriteTable(w io.Writer) error {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(t, "%s, seed %d, strategy %s, %d probes a second\n\n", r.Scenario, r.Seed, r.Strategy, r.Budget)
 	if len(r.Events) > 0 {
-		fmt.Fprintln(t, "\t\t\tseconds\t\t\t\t\t\t\tat 120 s\t\t\t\t\t\t\t\t\t\t")
+		fmt.Fprintln(t, "\t\t\tseconds\t\t\t\t\t\t\tat 120 s\t\t\t\t\t\t\t\t\t\t\t\t\t")
 		fmt.Fprintln(t, "event\taffected\tbusiest\tdetect\treach95\treach\tverified\tfloor\troutes\tundo\t"+
-			"recall\tprecision\tverified\troutes\tsets\tmissing (estimate)\tclaimed\tlargest\tduplicates\tlocated\tprobes/path")
+			"recall\tprecision\tfound\tswallowed\tverified\troutes\tsets\tmissing (estimate)\tclaimed\tlargest\tduplicates\tlocated\tprobes/path\tunmoved peak")
 		for _, e := range r.Events {
-			fmt.Fprintf(t, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%.1f\t%s\t%s\t%.4f\t%s\t%.4f\t%.4f\t%.4f\t%d (%s)\t%.3f\t%s\t%d\t%s\t%.2f\n",
+			fmt.Fprintf(t, "%s\t%d\t%d\t%s\t%s\t%s\t%s\t%.1f\t%s\t%s\t%.4f\t%s\t%.4f\t%.4f\t%.4f\t%.4f\t%.4f\t%d (%s)\t%.3f\t%s\t%d\t%s\t%.2f\t%.3f\n",
 				e.Label(), e.Affected, e.BusiestVantagePoint, seconds(e.Detect), seconds(e.Reach95), seconds(e.Reach),
 				seconds(e.Verified), e.Floor, seconds(e.Routes), seconds(e.Undo), e.Recall120, orDash("%.4f", e.Precision120),
-				e.Verified120, e.Routes120, e.RouteSets120, e.Missing120, orDash("%d", e.MissingEstimate120),
-				e.Claimed120, orDash("%.3f", e.Largest120), e.Duplicates, e.place(), e.ProbesPerPath)
+				e.Found120, e.Swallowed120, e.Verified120, e.Routes120, e.RouteSets120, e.Missing120, orDash("%d", e.MissingEstimate120),
+				e.Claimed120, orDash("%.3f", e.Largest120), e.Duplicates, e.place(), e.ProbesPerPath, e.UnmovedPeak)
 		}
 		fmt.Fprintln(t)
 	}

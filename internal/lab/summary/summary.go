@@ -71,6 +71,13 @@ func reached(e occurrence) bool { return inTime(e.Reach) }
 var (
 	reachedFrozen = shareOf("reach_frozen_s <= 120", func(e occurrence) bool { return inTime(e.ReachFrozen) }, nil)
 	vouchedFor    = shareOf("claimed_120 >= 0.99, of those reached", func(e occurrence) bool { return e.Claimed120 >= 0.99 }, reached)
+	swallowed     = shareOf("swallowed_120 > 0.01", func(e occurrence) bool { return e.Swallowed120 > 0.01 }, nil)
+	overReported  = shareOf("unmoved_peak >= 0.05", func(e occurrence) bool { return e.UnmovedPeak >= 0.05 }, nil)
+	inOnePiece    = shareOf("largest_120 >= 0.95", func(e occurrence) bool { return e.Largest120 != nil && *e.Largest120 >= 0.95 }, nil)
+	placed        = shareOf("placed", func(e occurrence) bool { return e.Placed }, nil)
+	repairSeen    = shareOf("repair_seen", func(e occurrence) bool { return *e.RepairSeen }, func(e occurrence) bool { return e.RepairSeen != nil })
+	undoneInTime  = shareOf("undo_s <= 20, of those undone", func(e occurrence) bool { return orEndless(e.Undo) <= 20 },
+		func(e occurrence) bool { return e.UndoAt != nil })
 )
 
 var measures = []measure{
@@ -80,18 +87,22 @@ var measures = []measure{
 	vouchedFor,
 	shareOf("recall_120 >= 0.9", func(e occurrence) bool { return e.Recall120 >= 0.9 }, nil),
 	shareOf("precision_120 >= 0.99", func(e occurrence) bool { return e.Precision120 != nil && *e.Precision120 >= 0.99 }, nil),
+	shareOf("found_120 >= 0.99", func(e occurrence) bool { return e.Found120 >= 0.99 }, nil),
+	swallowed,
+	overReported,
+	inOnePiece,
 	shareOf("no duplicate", func(e occurrence) bool { return e.Duplicates == 0 }, nil),
 	shareOf("no duplicate left unmerged", func(e occurrence) bool { return e.Duplicates <= e.Merged }, nil),
 	shareOf("located", func(e occurrence) bool { return e.Located }, nil),
-	shareOf("placed", func(e occurrence) bool { return e.Placed }, nil),
+	placed,
+	repairSeen,
 	shareOf("not misplaced", func(e occurrence) bool { return !e.Misplaced }, nil),
 	shareOf("no wrong border", func(e occurrence) bool { return !e.WrongBorder }, nil),
 	shareOf("located, a link by both ends", func(e occurrence) bool { return e.Located && (e.BothEnds == nil || *e.BothEnds) }, nil),
 	shareOf("completeness within 0.05", func(e occurrence) bool { return orEndless(e.CompletenessError120) <= 0.05 }, nil),
 	shareOf("detect_s <= 15, of 500 paths or more", func(e occurrence) bool { return orEndless(e.Detect) <= 15 },
 		func(e occurrence) bool { return e.Affected >= 500 }),
-	shareOf("undo_s <= 20, of those undone", func(e occurrence) bool { return orEndless(e.Undo) <= 20 },
-		func(e occurrence) bool { return e.UndoAt != nil }),
+	undoneInTime,
 	{"median route_sets_120", median, func(e occurrence) float64 { return e.RouteSets120 }, nil},
 	{"median routes_120", median, func(e occurrence) float64 { return e.Routes120 }, nil},
 	{
@@ -114,9 +125,27 @@ type tally struct {
 }
 
 var tallies = []tally{
+	{name: "runs with a wrong answer", part: func(r *score.Result) int {
+		if slices.ContainsFunc(r.Wrongs(), func(w score.Wrongs) bool { return w.Count > 0 }) {
+			return 1
+		}
+		return 0
+	}},
+	{name: "duplicates", part: func(r *score.Result) (n int) {
+		for _, e := range r.Events {
+			n += e.Duplicates
+		}
+		return n
+	}},
 	{"share not current", func(r *score.Result) int { return r.NotCurrent }, func(r *score.Result) int { return r.Checked.Routes }},
 	{"share not current but true", func(r *score.Result) int { return r.NotCurrentButTrue }, func(r *score.Result) int { return r.Checked.Routes }},
 	{"share icmp_dropped", func(r *score.Result) int { return r.ICMPDropped }, func(r *score.Result) int { return r.Probes }},
+}
+
+// peaks do not add up over runs.
+var peaks = []tally{
+	{name: "unmoved_peak_paths", part: func(r *score.Result) int { return r.UnmovedPeakPaths }},
+	{name: "max_probes_per_router", part: func(r *score.Result) int { return r.MaxProbesPerRouter }},
 }
 
 // Of pools some runs, of which there must be at least one.
@@ -159,9 +188,12 @@ func counts(runs []*score.Result) (all []Count) {
 	for _, t := range tallies {
 		all = append(all, t.count(runs))
 	}
-	busiest := tally{name: "max_probes_per_router", part: func(r *score.Result) int { return r.MaxProbesPerRouter }}.count(runs)
-	busiest.Value = busiest.Worst
-	return append(all, busiest)
+	for _, t := range peaks {
+		peak := t.count(runs)
+		peak.Value = peak.Worst
+		all = append(all, peak)
+	}
+	return all
 }
 
 func nameOf(r *score.Result) string { return fmt.Sprintf("%s, seed %d", r.Scenario, r.Seed) }
