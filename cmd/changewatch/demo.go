@@ -17,6 +17,7 @@ func init() {
 type demoCmd struct {
 	File string `arg:"" optional:"" name:"scenario" help:"A scenario to play instead of the built-in one."`
 	Exit bool   `help:"End when the scenario does."`
+	Port uint16 `placeholder:"N" help:"Serve on this port of 127.0.0.1 and the next ones, one for each server. Otherwise free ones are picked."`
 	stageFlags
 }
 
@@ -39,6 +40,6 @@ func (c *demoCmd) Run(ctx context.Context) error {
 func (c *demoCmd) play(ctx context.Context, file string) error {
 	return c.with(file, func(cfg stage.Config) error {
 		cfg.Progress = os.Stdout
-		return demo.Run(ctx, cfg, demo.Options{Program: cfg.Binary, Exit: c.Exit})
+		return demo.Run(ctx, cfg, demo.Options{Program: cfg.Binary, Exit: c.Exit, Port: c.Port})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -27,7 +28,12 @@ type Options struct {
 	Program string
 	// Exit ends the demo with its scenario.
 	Exit bool
+	// Port, if set, is the first server's. The others have the next ones.
+	Port uint16
 }
+
+// downFor is how long a server that the user has killed stays down, which is enough to see the others take over.
+const downFor = 15 * time.Second
 
 // Run plays until ctx ends, which is no error.
 func Run(ctx context.Context, cfg stage.Config, o Options) error {
@@ -37,7 +43,11 @@ func Run(ctx context.Context, cfg stage.Config, o Options) error {
 	return nil
 }
 
-func run(ctx context.Context, cfg stage.Config, o Options) error {
+func run(ctx context.Context, cfg stage.Config, o Options) (err error) {
+	cfg.RestartAfter = downFor
+	if cfg.Listen, err = addressesFrom(o.Port, cfg.Scenario.Cluster.Servers); err != nil {
+		return err
+	}
 	fmt.Fprintf(cfg.Progress, "Starting %d servers, their probers and a simulated Internet. No packet leaves this machine.\n\n", cfg.Scenario.Cluster.Servers)
 	s, err := stage.Open(ctx, cfg)
 	if err != nil {
@@ -55,7 +65,7 @@ func run(ctx context.Context, cfg stage.Config, o Options) error {
 	defer stop(nil)
 	running.Go(func() { (&narrator{Stage: s, told: map[uint64]telling{}}).follow(ctx) })
 	running.Go(func() {
-		if err := s.Play(ctx, func(stage.Blow) {}); err != nil {
+		if err := s.Play(ctx, func(b stage.Blow) { sayRestarted(s, b) }); err != nil {
 			stop(err)
 		}
 	})
@@ -80,6 +90,31 @@ func run(ctx context.Context, cfg stage.Config, o Options) error {
 		}
 	}
 	return errors.Join(s.Err(), context.Cause(ctx))
+}
+
+// addressesFrom returns none for port zero. They must be free, or the demo could load its routes into someone's cluster.
+func addressesFrom(port uint16, servers int) (addresses []string, _ error) {
+	for i := 0; i < servers && port != 0; i++ {
+		address := fmt.Sprint("127.0.0.1:", int(port)+i)
+		l, err := net.Listen("tcp", address)
+		if err == nil {
+			err = l.Close()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--port %d needs %d free ports in a row: %w", port, servers, err)
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
+}
+
+// sayRestarted corrects the invitation, whose process ids a fault has outdated.
+func sayRestarted(s *stage.Stage, b stage.Blow) {
+	for _, i := range b.Servers {
+		if p := s.ServerProcesses[i]; b.Restarts() && !b.Ended.IsZero() {
+			s.Sayf("%s is back, as process %d", p.Name, p.PID())
+		}
+	}
 }
 
 // pages returns the page of a server that no fault can hit or, if there is none, those of all.
@@ -109,6 +144,10 @@ func invitation(s *stage.Stage, program string) string {
 	fmt.Fprintf(&b, "  export CHANGEWATCH_SERVERS=%s\n", strings.Join(s.Servers, ","))
 	for _, command := range []string{"status", "events", "event 1", "paths --event 1 --state changed", "history " + path, "why " + path} {
 		fmt.Fprintf(&b, "  %s %s\n", program, command)
+	}
+	fmt.Fprintf(&b, "\nTo watch a failover, kill a server. It starts again after %v:\n\n", downFor)
+	for _, p := range s.ServerProcesses {
+		fmt.Fprintf(&b, "  kill -9 %d  # %s, at %s\n", p.PID(), p.Name, p.Address)
 	}
 	return b.String() + "\n"
 }

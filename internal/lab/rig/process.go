@@ -96,7 +96,11 @@ func (p *Process) ended(r *run, state *os.ProcessState, err error) {
 	defer p.mu.Unlock()
 	p.current = nil
 	p.cpu += state.UserTime() + state.SystemTime()
-	if !r.excused {
+	switch {
+	case r.excused:
+	case p.Stopped != nil && state.ExitCode() <= 0: // which is -1 after a signal
+		go p.Stopped(p)
+	default:
 		p.rig.fail(fmt.Errorf("%s ended by itself (%w): %s", p.Name, orState(err, state), lastWords(p.LogFile())))
 	}
 	close(r.done)
@@ -134,6 +138,16 @@ func (p *Process) signal(sig syscall.Signal) *run {
 	}
 	_ = r.os.Signal(sig) // it fails only if the process has just ended
 	return r
+}
+
+// PID returns the process's id, or zero while it is down.
+func (p *Process) PID() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.current == nil {
+		return 0
+	}
+	return p.current.os.Pid
 }
 
 // Stop asks the process to end, and waits until it has.

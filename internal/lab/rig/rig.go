@@ -52,6 +52,8 @@ type Spec struct {
 	Address string
 	// Tap, if set, is given a pipe that the process has as /dev/fd/3, each time that it starts. It must read to the end.
 	Tap func(*os.File)
+	// Stopped, if set, is called when someone other than the rig has stopped or killed it, which is then no failure. A crash still is.
+	Stopped func(*Process)
 }
 
 // Add registers a process without starting it.

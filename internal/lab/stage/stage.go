@@ -46,6 +46,10 @@ type Config struct {
 	// Servers are the addresses of a running, empty cluster. If there are none, the stage starts its own, with ServerArgs.
 	Servers    []string
 	ServerArgs []string
+	// Listen, if set, has an address for each of those.
+	Listen []string
+	// RestartAfter, if set, is how long a server or prober that someone else has stopped stays down. Otherwise that is a failure.
+	RestartAfter time.Duration
 	// Token is an admin token, if those Servers need one.
 	Token string
 	// Audit, if set, reads a prober's audit log to its end, for each run of each prober.
@@ -141,7 +145,7 @@ func (s *Stage) startServers(ctx context.Context) (err error) {
 		}
 		return err
 	}
-	for range s.cfg.Scenario.Cluster.Servers {
+	for s.Servers = s.cfg.Listen; len(s.Servers) < s.cfg.Scenario.Cluster.Servers; {
 		address, err := s.rig.FreeAddress()
 		if err != nil {
 			return err
@@ -167,11 +171,24 @@ func (s *Stage) start(spec rig.Spec) (*rig.Process, error) {
 	if spec.Machine {
 		spec.Nice = min(s.cfg.Scenario.Network.VantagePoints/probersEachNice, 10)
 	}
+	if spec.Machine && s.cfg.RestartAfter > 0 {
+		spec.Stopped = s.restart
+	}
 	p, err := s.rig.Add(spec)
 	if err != nil {
 		return nil, err
 	}
 	return p, p.Start()
+}
+
+func (s *Stage) restart(p *rig.Process) {
+	s.Sayf("%s has been stopped; it starts again in %v", p.Name, s.cfg.RestartAfter)
+	time.Sleep(s.cfg.RestartAfter)
+	if err := p.Start(); err != nil {
+		s.Sayf("%v", err)
+	} else if pid := p.PID(); pid != 0 { // it stays down once the stage is closed
+		s.Sayf("%s is back, as process %d", p.Name, pid)
+	}
 }
 
 func (s *Stage) startProber(vp int, suffix string) (*rig.Process, error) {
