@@ -280,7 +280,8 @@ type Harm int32
 const (
 	Harm_HARM_UNSPECIFIED Harm = 0
 	Harm_HARM_REROUTED    Harm = 1
-	// The median round trip grew by a fifth, and by 5 ms.
+	// The median round trip grew by a fifth, and by 5 ms, between traces that were under half a minute apart.
+	// Older times may not have held until the event, so the paths are then only rerouted, and Effect.slower has both figures.
 	Harm_HARM_SLOWER Harm = 2
 	// Some paths are refused, loop or go dark.
 	Harm_HARM_UNREACHABLE Harm = 3
@@ -364,7 +365,7 @@ type Event struct {
 	Headline string `protobuf:"bytes,25,opt,name=headline,proto3" json:"headline,omitempty"`
 	// It is listed because of ListEventsRequest.or_at_asn, so its counts are not narrowed to that origin.
 	AtAsn bool `protobuf:"varint,30,opt,name=at_asn,json=atAsn,proto3" json:"at_asn,omitempty"`
-	// It was undone as its paths took a way that avoids its place. The fault may last, where no probe passes now.
+	// It was undone without a probe having shown a repair at its place, as when its paths take a way around that. The fault may last.
 	RepairUnseen  bool `protobuf:"varint,31,opt,name=repair_unseen,json=repairUnseen,proto3" json:"repair_unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -665,11 +666,16 @@ type Cause struct {
 	// The origin, or the two sides of the border.
 	Asns []uint32 `protobuf:"varint,3,rep,packed,name=asns,proto3" json:"asns,omitempty"`
 	// The evidence leaves no other place likely. Otherwise this is only the best guess, and the suspects are the others.
+	// Of a reroute it says where the paths left, and not why: a link that fails looks like one whose rival has become better.
 	Sure bool `protobuf:"varint,4,opt,name=sure,proto3" json:"sure,omitempty"`
 	// The answering hops just before and after the ends, on the old route of the first change that was seen, if that crosses them.
 	// With no ends, they are those between which that route was left.
-	HopBefore     string `protobuf:"bytes,40,opt,name=hop_before,json=hopBefore,proto3" json:"hop_before,omitempty"`
-	HopAfter      string `protobuf:"bytes,41,opt,name=hop_after,json=hopAfter,proto3" json:"hop_after,omitempty"`
+	HopBefore string `protobuf:"bytes,40,opt,name=hop_before,json=hopBefore,proto3" json:"hop_before,omitempty"`
+	HopAfter  string `protobuf:"bytes,41,opt,name=hop_after,json=hopAfter,proto3" json:"hop_after,omitempty"`
+	// Set if the paths only fell silent: the last hop that still answered on the first of them, and the next, which had.
+	// The fault is between the two, or on the second's way back.
+	LastHeard     *string `protobuf:"bytes,42,opt,name=last_heard,json=lastHeard,proto3,oneof" json:"last_heard,omitempty"`
+	FirstUnheard  *string `protobuf:"bytes,43,opt,name=first_unheard,json=firstUnheard,proto3,oneof" json:"first_unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +752,20 @@ func (x *Cause) GetHopAfter() string {
 	return ""
 }
 
+func (x *Cause) GetLastHeard() string {
+	if x != nil && x.LastHeard != nil {
+		return *x.LastHeard
+	}
+	return ""
+}
+
+func (x *Cause) GetFirstUnheard() string {
+	if x != nil && x.FirstUnheard != nil {
+		return *x.FirstUnheard
+	}
+	return ""
+}
+
 // Effect is what one round of an event did to the reported paths that pass the request's filter.
 type Effect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -768,7 +788,13 @@ type Effect struct {
 	Measured uint32    `protobuf:"varint,12,opt,name=measured,proto3" json:"measured,omitempty"`
 	// Those that were cut off, and got through again while the round went on. Unset if there are none.
 	// An open round tells how things are now, so unreachable lacks them. A closed one keeps its worst, and has them.
-	Healed        *uint32 `protobuf:"varint,13,opt,name=healed,proto3,oneof" json:"healed,omitempty"`
+	Healed *uint32 `protobuf:"varint,13,opt,name=healed,proto3,oneof" json:"healed,omitempty"`
+	// Those that something else had cut off before the round, at another place. Unreachable lacks them. Unset if there are none.
+	AlreadyUnreachable *uint32 `protobuf:"varint,14,opt,name=already_unreachable,json=alreadyUnreachable,proto3,oneof" json:"already_unreachable,omitempty"`
+	// Those of the unreachable whose destinations never answered, and that only lack routers' replies now. Their traffic may still pass.
+	NeverAnswered *uint32 `protobuf:"varint,15,opt,name=never_answered,json=neverAnswered,proto3,oneof" json:"never_answered,omitempty"`
+	// As in Impact.
+	MinutesApart  *uint32 `protobuf:"varint,16,opt,name=minutes_apart,json=minutesApart,proto3,oneof" json:"minutes_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +920,27 @@ func (x *Effect) GetHealed() uint32 {
 	return 0
 }
 
+func (x *Effect) GetAlreadyUnreachable() uint32 {
+	if x != nil && x.AlreadyUnreachable != nil {
+		return *x.AlreadyUnreachable
+	}
+	return 0
+}
+
+func (x *Effect) GetNeverAnswered() uint32 {
+	if x != nil && x.NeverAnswered != nil {
+		return *x.NeverAnswered
+	}
+	return 0
+}
+
+func (x *Effect) GetMinutesApart() uint32 {
+	if x != nil && x.MinutesApart != nil {
+		return *x.MinutesApart
+	}
+	return 0
+}
+
 // Slowdown is the paths that still arrive, but whose round trip grew by a fifth, and by 5 ms.
 type Slowdown struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -902,7 +949,8 @@ type Slowdown struct {
 	// The median before, and that plus the median change.
 	RttBeforeMs float64 `protobuf:"fixed64,2,opt,name=rtt_before_ms,json=rttBeforeMs,proto3" json:"rtt_before_ms,omitempty"`
 	RttAfterMs  float64 `protobuf:"fixed64,3,opt,name=rtt_after_ms,json=rttAfterMs,proto3" json:"rtt_after_ms,omitempty"`
-	// The median time between the two measurements, to the nearest minute. The old route may have slowed within it.
+	// The median time between the two measurements, to the nearest minute. Unless it is zero, the old route may have slowed within it,
+	// so that the move made nothing worse.
 	MinutesApart  uint32 `protobuf:"varint,4,opt,name=minutes_apart,json=minutesApart,proto3" json:"minutes_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2415,7 +2463,7 @@ type Path struct {
 	VantagePoint string                 `protobuf:"bytes,1,opt,name=vantage_point,json=vantagePoint,proto3" json:"vantage_point,omitempty"`
 	Destination  string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
 	State        PathState              `protobuf:"varint,3,opt,name=state,proto3,enum=changewatch.v1.PathState" json:"state,omitempty"`
-	// In an event: the route before it.
+	// In an event: the path's last known route before it. A measured one held at its measured_at, and may have changed unseen since.
 	OldRoute *Route `protobuf:"bytes,4,opt,name=old_route,json=oldRoute,proto3" json:"old_route,omitempty"`
 	// In an event: the route that it moved the path to, measured or predicted; unset if it did not, or nothing is known.
 	NewRoute *Route `protobuf:"bytes,5,opt,name=new_route,json=newRoute,proto3" json:"new_route,omitempty"`
@@ -3567,7 +3615,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\bpresence\x18\a \x01(\x0e2\x18.changewatch.v1.PresenceH\x01R\bpresence\x88\x01\x01\x12#\n" +
 	"\rrepair_unseen\x18\b \x01(\bR\frepairUnseenB\b\n" +
 	"\x06_pathsB\v\n" +
-	"\t_presence\"\xc7\x01\n" +
+	"\t_presence\"\xb6\x02\n" +
 	"\x05Cause\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.changewatch.v1.CauseKindR\x04kind\x12+\n" +
 	"\x04ends\x18\x02 \x03(\v2\x17.changewatch.v1.SuspectR\x04ends\x12\x12\n" +
@@ -3575,7 +3623,12 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x04sure\x18\x04 \x01(\bR\x04sure\x12\x1d\n" +
 	"\n" +
 	"hop_before\x18( \x01(\tR\thopBefore\x12\x1b\n" +
-	"\thop_after\x18) \x01(\tR\bhopAfter\"\xaf\x03\n" +
+	"\thop_after\x18) \x01(\tR\bhopAfter\x12\"\n" +
+	"\n" +
+	"last_heard\x18* \x01(\tH\x00R\tlastHeard\x88\x01\x01\x12(\n" +
+	"\rfirst_unheard\x18+ \x01(\tH\x01R\ffirstUnheard\x88\x01\x01B\r\n" +
+	"\v_last_heardB\x10\n" +
+	"\x0e_first_unheard\"\xf8\x04\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12(\n" +
 	"\x04harm\x18\x02 \x01(\x0e2\x14.changewatch.v1.HarmR\x04harm\x12\x14\n" +
@@ -3591,8 +3644,14 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	" \x01(\rR\x05timed\x120\n" +
 	"\x06slower\x18\v \x01(\v2\x18.changewatch.v1.SlowdownR\x06slower\x12\x1a\n" +
 	"\bmeasured\x18\f \x01(\rR\bmeasured\x12\x1b\n" +
-	"\x06healed\x18\r \x01(\rH\x00R\x06healed\x88\x01\x01B\t\n" +
-	"\a_healed\"\x8b\x01\n" +
+	"\x06healed\x18\r \x01(\rH\x00R\x06healed\x88\x01\x01\x124\n" +
+	"\x13already_unreachable\x18\x0e \x01(\rH\x01R\x12alreadyUnreachable\x88\x01\x01\x12*\n" +
+	"\x0enever_answered\x18\x0f \x01(\rH\x02R\rneverAnswered\x88\x01\x01\x12(\n" +
+	"\rminutes_apart\x18\x10 \x01(\rH\x03R\fminutesApart\x88\x01\x01B\t\n" +
+	"\a_healedB\x16\n" +
+	"\x14_already_unreachableB\x11\n" +
+	"\x0f_never_answeredB\x10\n" +
+	"\x0e_minutes_apart\"\x8b\x01\n" +
 	"\bSlowdown\x12\x14\n" +
 	"\x05paths\x18\x01 \x01(\rR\x05paths\x12\"\n" +
 	"\rrtt_before_ms\x18\x02 \x01(\x01R\vrttBeforeMs\x12 \n" +
@@ -4037,6 +4096,7 @@ func file_changewatch_v1_event_proto_init() {
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_event_proto_msgTypes[1].OneofWrappers = []any{}
+	file_changewatch_v1_event_proto_msgTypes[2].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[3].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[13].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[20].OneofWrappers = []any{}

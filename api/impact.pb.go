@@ -103,7 +103,7 @@ func (x *GetImpactRequest) GetTop() uint32 {
 	return 0
 }
 
-// The paths that cross a place now, by their latest measured routes.
+// The paths that cross a place now: by their latest measured routes or, if an open event has moved them since, their predicted ones.
 type GetImpactResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	AsOf   *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
@@ -126,8 +126,13 @@ type GetImpactResponse struct {
 	// Why the answer may fall short, as sentences for a person.
 	Warnings []string `protobuf:"bytes,13,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// What a larger top would add.
-	LeftOut       *LeftOut `protobuf:"bytes,14,opt,name=left_out,json=leftOut,proto3,oneof" json:"left_out,omitempty"`
-	MoreDetours   uint32   `protobuf:"varint,15,opt,name=more_detours,json=moreDetours,proto3" json:"more_detours,omitempty"`
+	LeftOut     *LeftOut `protobuf:"bytes,14,opt,name=left_out,json=leftOut,proto3,oneof" json:"left_out,omitempty"`
+	MoreDetours uint32   `protobuf:"varint,15,opt,name=more_detours,json=moreDetours,proto3" json:"more_detours,omitempty"`
+	// No route has ever shown the place. It may be idle, or carry any number of paths inside a tunnel, so the counts mean nothing.
+	CannotTell *bool `protobuf:"varint,16,opt,name=cannot_tell,json=cannotTell,proto3,oneof" json:"cannot_tell,omitempty"`
+	// Those that open events have moved off it since their last traces, and onto it. Only the latter are among the paths.
+	MovedOff      *uint32 `protobuf:"varint,17,opt,name=moved_off,json=movedOff,proto3,oneof" json:"moved_off,omitempty"`
+	MovedOn       *uint32 `protobuf:"varint,18,opt,name=moved_on,json=movedOn,proto3,oneof" json:"moved_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +272,27 @@ func (x *GetImpactResponse) GetMoreDetours() uint32 {
 	return 0
 }
 
+func (x *GetImpactResponse) GetCannotTell() bool {
+	if x != nil && x.CannotTell != nil {
+		return *x.CannotTell
+	}
+	return false
+}
+
+func (x *GetImpactResponse) GetMovedOff() uint32 {
+	if x != nil && x.MovedOff != nil {
+		return *x.MovedOff
+	}
+	return 0
+}
+
+func (x *GetImpactResponse) GetMovedOn() uint32 {
+	if x != nil && x.MovedOn != nil {
+		return *x.MovedOn
+	}
+	return 0
+}
+
 // Detour is one way that paths have taken around a place.
 type Detour struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -374,7 +400,7 @@ const file_changewatch_v1_impact_proto_rawDesc = "" +
 	"\x04link\x18\x02 \x03(\tR\x04link\x12#\n" +
 	"\rneighbour_asn\x18\x03 \x01(\rR\fneighbourAsn\x122\n" +
 	"\x06filter\x18\x04 \x01(\v2\x1a.changewatch.v1.PathFilterR\x06filter\x12\x10\n" +
-	"\x03top\x18\x05 \x01(\rR\x03top\"\xd9\x04\n" +
+	"\x03top\x18\x05 \x01(\rR\x03top\"\xec\x05\n" +
 	"\x11GetImpactResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12\x16\n" +
@@ -393,8 +419,16 @@ const file_changewatch_v1_impact_proto_rawDesc = "" +
 	"\asampled\x18\f \x01(\rR\asampled\x12\x1a\n" +
 	"\bwarnings\x18\r \x03(\tR\bwarnings\x127\n" +
 	"\bleft_out\x18\x0e \x01(\v2\x17.changewatch.v1.LeftOutH\x00R\aleftOut\x88\x01\x01\x12!\n" +
-	"\fmore_detours\x18\x0f \x01(\rR\vmoreDetoursB\v\n" +
-	"\t_left_out\"\xfb\x01\n" +
+	"\fmore_detours\x18\x0f \x01(\rR\vmoreDetours\x12$\n" +
+	"\vcannot_tell\x18\x10 \x01(\bH\x01R\n" +
+	"cannotTell\x88\x01\x01\x12 \n" +
+	"\tmoved_off\x18\x11 \x01(\rH\x02R\bmovedOff\x88\x01\x01\x12\x1e\n" +
+	"\bmoved_on\x18\x12 \x01(\rH\x03R\amovedOn\x88\x01\x01B\v\n" +
+	"\t_left_outB\x0e\n" +
+	"\f_cannot_tellB\f\n" +
+	"\n" +
+	"_moved_offB\v\n" +
+	"\t_moved_on\"\xfb\x01\n" +
 	"\x06Detour\x12\x14\n" +
 	"\x05paths\x18\x01 \x01(\rR\x05paths\x12+\n" +
 	"\x04from\x18\x02 \x01(\v2\x17.changewatch.v1.SuspectR\x04from\x12)\n" +

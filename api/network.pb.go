@@ -346,9 +346,12 @@ type Locality struct {
 	// The other side of the border or, beyond it, the neighbour whose network it is in. It has no addresses, and no relation unless it is in the table.
 	Neighbour *Network `protobuf:"bytes,2,opt,name=neighbour,proto3" json:"neighbour,omitempty"`
 	// Both the cause and the owners of its routers are known. Otherwise this is the best guess.
-	Sure          bool `protobuf:"varint,3,opt,name=sure,proto3" json:"sure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sure bool `protobuf:"varint,3,opt,name=sure,proto3" json:"sure,omitempty"`
+	// Replies stop between two other networks, and those of the farther one may come back by any link. The side is then a guess,
+	// and no neighbour is named.
+	DirectionUnknown *bool `protobuf:"varint,4,opt,name=direction_unknown,json=directionUnknown,proto3,oneof" json:"direction_unknown,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Locality) Reset() {
@@ -398,6 +401,13 @@ func (x *Locality) GetNeighbour() *Network {
 func (x *Locality) GetSure() bool {
 	if x != nil {
 		return x.Sure
+	}
+	return false
+}
+
+func (x *Locality) GetDirectionUnknown() bool {
+	if x != nil && x.DirectionUnknown != nil {
+		return *x.DirectionUnknown
 	}
 	return false
 }
@@ -489,11 +499,13 @@ const file_changewatch_v1_network_proto_rawDesc = "" +
 	"\x13ListNetworksRequest\"|\n" +
 	"\x14ListNetworksResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x123\n" +
-	"\bnetworks\x18\x02 \x03(\v2\x17.changewatch.v1.NetworkR\bnetworks\"\x7f\n" +
+	"\bnetworks\x18\x02 \x03(\v2\x17.changewatch.v1.NetworkR\bnetworks\"\xc7\x01\n" +
 	"\bLocality\x12(\n" +
 	"\x04side\x18\x01 \x01(\x0e2\x14.changewatch.v1.SideR\x04side\x125\n" +
 	"\tneighbour\x18\x02 \x01(\v2\x17.changewatch.v1.NetworkR\tneighbour\x12\x12\n" +
-	"\x04sure\x18\x03 \x01(\bR\x04sure\"{\n" +
+	"\x04sure\x18\x03 \x01(\bR\x04sure\x120\n" +
+	"\x11direction_unknown\x18\x04 \x01(\bH\x00R\x10directionUnknown\x88\x01\x01B\x14\n" +
+	"\x12_direction_unknown\"{\n" +
 	"\rRouterMessage\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x12\n" +
 	"\x04feed\x18\x02 \x01(\tR\x04feed\x12\x16\n" +
@@ -557,6 +569,7 @@ func file_changewatch_v1_network_proto_init() {
 	if File_changewatch_v1_network_proto != nil {
 		return
 	}
+	file_changewatch_v1_network_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

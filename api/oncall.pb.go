@@ -440,7 +440,9 @@ type Impact struct {
 	// Unset unless enough of the timed paths became slower.
 	Slower *Slowdown `protobuf:"bytes,9,opt,name=slower,proto3" json:"slower,omitempty"`
 	// Those whose new route was traced, and not predicted.
-	Measured      uint32 `protobuf:"varint,10,opt,name=measured,proto3" json:"measured,omitempty"`
+	Measured uint32 `protobuf:"varint,10,opt,name=measured,proto3" json:"measured,omitempty"`
+	// The median age of the times before, when those after were measured. Unset if it is under half a minute.
+	MinutesApart  *uint32 `protobuf:"varint,11,opt,name=minutes_apart,json=minutesApart,proto3,oneof" json:"minutes_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,13 @@ func (x *Impact) GetSlower() *Slowdown {
 func (x *Impact) GetMeasured() uint32 {
 	if x != nil {
 		return x.Measured
+	}
+	return 0
+}
+
+func (x *Impact) GetMinutesApart() uint32 {
+	if x != nil && x.MinutesApart != nil {
+		return *x.MinutesApart
 	}
 	return 0
 }
@@ -2169,7 +2178,7 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\bleft_out\x18\x0f \x01(\v2\x17.changewatch.v1.LeftOutH\x01R\aleftOut\x88\x01\x01B\n" +
 	"\n" +
 	"\b_watchedB\v\n" +
-	"\t_left_out\"\xb0\x02\n" +
+	"\t_left_out\"\xec\x02\n" +
 	"\x06Impact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12 \n" +
@@ -2182,7 +2191,9 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x06weight\x18\b \x01(\x01R\x06weight\x120\n" +
 	"\x06slower\x18\t \x01(\v2\x18.changewatch.v1.SlowdownR\x06slower\x12\x1a\n" +
 	"\bmeasured\x18\n" +
-	" \x01(\rR\bmeasured\"i\n" +
+	" \x01(\rR\bmeasured\x12(\n" +
+	"\rminutes_apart\x18\v \x01(\rH\x00R\fminutesApart\x88\x01\x01B\x10\n" +
+	"\x0e_minutes_apart\"i\n" +
 	"\x05Graph\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.changewatch.v1.GraphNodeR\x05nodes\x12/\n" +
 	"\x05links\x18\x02 \x03(\v2\x19.changewatch.v1.GraphLinkR\x05links\"\xb7\x01\n" +
@@ -2456,6 +2467,7 @@ func file_changewatch_v1_oncall_proto_init() {
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_oncall_proto_msgTypes[1].OneofWrappers = []any{}
+	file_changewatch_v1_oncall_proto_msgTypes[2].OneofWrappers = []any{}
 	file_changewatch_v1_oncall_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

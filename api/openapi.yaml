@@ -216,7 +216,9 @@ components:
         sure:
           type: boolean
           title: sure
-          description: The evidence leaves no other place likely. Otherwise this is only the best guess, and the suspects are the others.
+          description: |-
+            The evidence leaves no other place likely. Otherwise this is only the best guess, and the suspects are the others.
+             Of a reroute it says where the paths left, and not why: a link that fails looks like one whose rival has become better.
         hop_before:
           type: string
           title: hop_before
@@ -226,6 +228,19 @@ components:
         hop_after:
           type: string
           title: hop_after
+        last_heard:
+          type:
+            - string
+            - "null"
+          title: last_heard
+          description: |-
+            Set if the paths only fell silent: the last hop that still answered on the first of them, and the next, which had.
+             The fault is between the two, or on the second's way back.
+        first_unheard:
+          type:
+            - string
+            - "null"
+          title: first_unheard
       title: Cause
       additionalProperties: false
       description: Cause is the one happening that best explains an event's changes.
@@ -314,6 +329,62 @@ components:
       title: ChangeKey
       additionalProperties: false
       description: ChangeKey names one row of the history.
+    changewatch.v1.Checks:
+      type: object
+      properties:
+        sampled:
+          type:
+            - integer
+            - string
+          title: sampled
+          format: int64
+          description: How many paths were read. If that is fewer than Watched.paths, the counts are estimates, and the oldest check is the sample's.
+        during:
+          type:
+            - integer
+            - string
+          title: during
+          format: int64
+          description: Those whose last answered probe was in the span, before it, and after it. Only a path's last is kept.
+        before:
+          type:
+            - integer
+            - string
+          title: before
+          format: int64
+        after:
+          type:
+            - integer
+            - string
+          title: after
+          format: int64
+        never:
+          type:
+            - integer
+            - string
+          title: never
+          format: int64
+          description: Those that were imported, and have not been probed since. They are in none of those three.
+        oldest:
+          title: oldest
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        silent:
+          type:
+            - integer
+            - string
+          title: silent
+          format: int64
+          description: Those whose destinations do not answer, so that an outage beyond their last router cannot be seen.
+        stopped:
+          type:
+            - integer
+            - string
+          title: stopped
+          format: int64
+          description: Those that are refused, loop or go dark now, whether or not an event has them.
+      title: Checks
+      additionalProperties: false
+      description: Checks says which paths were probed themselves, and which cannot show an outage. Paths that have no route now are in no count.
     changewatch.v1.Choice:
       type: object
       properties:
@@ -478,6 +549,18 @@ components:
         paths:
           type: integer
           title: paths
+        unconfirmed:
+          type:
+            - boolean
+            - "null"
+          title: unconfirmed
+          description: It has not ended, but too few probes have crossed the link in the last minutes to show whether it goes on.
+        withdrawn:
+          type:
+            - boolean
+            - "null"
+          title: withdrawn
+          description: It ended because another link proved to account for it.
       title: Degradation
       additionalProperties: false
       description: Degradation is a time in which a link adds delay or loses packets.
@@ -755,6 +838,24 @@ components:
           description: |-
             Those that were cut off, and got through again while the round went on. Unset if there are none.
              An open round tells how things are now, so unreachable lacks them. A closed one keeps its worst, and has them.
+        already_unreachable:
+          type:
+            - integer
+            - "null"
+          title: already_unreachable
+          description: Those that something else had cut off before the round, at another place. Unreachable lacks them. Unset if there are none.
+        never_answered:
+          type:
+            - integer
+            - "null"
+          title: never_answered
+          description: Those of the unreachable whose destinations never answered, and that only lack routers' replies now. Their traffic may still pass.
+        minutes_apart:
+          type:
+            - integer
+            - "null"
+          title: minutes_apart
+          description: As in Impact.
       title: Effect
       additionalProperties: false
       description: Effect is what one round of an event did to the reported paths that pass the request's filter.
@@ -873,7 +974,7 @@ components:
         repair_unseen:
           type: boolean
           title: repair_unseen
-          description: It was undone as its paths took a way that avoids its place. The fault may last, where no probe passes now.
+          description: It was undone without a probe having shown a repair at its place, as when its paths take a way around that. The fault may last.
       title: Event
       additionalProperties: false
       description: Event is one routing event. The counts are those of its latest round.
@@ -1254,9 +1355,26 @@ components:
         more_detours:
           type: integer
           title: more_detours
+        cannot_tell:
+          type:
+            - boolean
+            - "null"
+          title: cannot_tell
+          description: No route has ever shown the place. It may be idle, or carry any number of paths inside a tunnel, so the counts mean nothing.
+        moved_off:
+          type:
+            - integer
+            - "null"
+          title: moved_off
+          description: Those that open events have moved off it since their last traces, and onto it. Only the latter are among the paths.
+        moved_on:
+          type:
+            - integer
+            - "null"
+          title: moved_on
       title: GetImpactResponse
       additionalProperties: false
-      description: The paths that cross a place now, by their latest measured routes.
+      description: 'The paths that cross a place now: by their latest measured routes or, if an open event has moved them since, their predicted ones.'
     changewatch.v1.GetQualityRequest:
       type: object
       properties:
@@ -1726,6 +1844,12 @@ components:
           type: integer
           title: measured
           description: Those whose new route was traced, and not predicted.
+        minutes_apart:
+          type:
+            - integer
+            - "null"
+          title: minutes_apart
+          description: The median age of the times before, when those after were measured. Unset if it is under half a minute.
       title: Impact
       additionalProperties: false
       description: Impact is what an event did to some of its reported paths.
@@ -2400,6 +2524,14 @@ components:
           type: boolean
           title: sure
           description: Both the cause and the owners of its routers are known. Otherwise this is the best guess.
+        direction_unknown:
+          type:
+            - boolean
+            - "null"
+          title: direction_unknown
+          description: |-
+            Replies stop between two other networks, and those of the farther one may come back by any link. The side is then a guess,
+             and no neighbour is named.
       title: Locality
       additionalProperties: false
       description: Locality says whether a cause is in the operator's network. It goes by today's networks, inventory and origins.
@@ -2626,7 +2758,7 @@ components:
           $ref: '#/components/schemas/changewatch.v1.PathState'
         old_route:
           title: old_route
-          description: 'In an event: the route before it.'
+          description: 'In an event: the path''s last known route before it. A measured one held at its measured_at, and may have changed unseen since.'
           $ref: '#/components/schemas/changewatch.v1.Route'
         new_route:
           title: new_route
@@ -2895,6 +3027,12 @@ components:
           type: boolean
           title: partial
           description: Some shard's probes are missing, for all of the minute or for part.
+        replies_only:
+          type:
+            - boolean
+            - "null"
+          title: replies_only
+          description: Loss arises here only by replies that their senders may ration. No destination's echo bears it out, so no packet may be lost.
       title: Quality
       additionalProperties: false
       description: Quality is one minute of a link, by the probes that crossed it for later hops; or of a label, by those for its routes' last hops.
@@ -3370,7 +3508,9 @@ components:
         minutes_apart:
           type: integer
           title: minutes_apart
-          description: The median time between the two measurements, to the nearest minute. The old route may have slowed within it.
+          description: |-
+            The median time between the two measurements, to the nearest minute. Unless it is zero, the old route may have slowed within it,
+             so that the move made nothing worse.
       title: Slowdown
       additionalProperties: false
       description: Slowdown is the paths that still arrive, but whose round trip grew by a fifth, and by 5 ms.
@@ -3977,7 +4117,9 @@ components:
           type: number
           title: share
           format: double
-          description: The least part of the span for which the average one of them was watched. It is 1 only if there are paths and no gaps.
+          description: |-
+            The least part of the span for which the average one of them was watched. It is 1 only if there are paths and no gaps.
+             A path is watched while its vantage point probes and it waits for its turn, which is enough to find a change of many paths.
         gaps:
           type: array
           items:
@@ -3994,6 +4136,10 @@ components:
             - "null"
           title: stand_in
           description: The target of a listed prefix that answers for the filter's addresses, wherever they are not probed themselves.
+        checks:
+          title: checks
+          description: How many of them had that turn. Unset if there are none, or a server of an earlier release was asked.
+          $ref: '#/components/schemas/changewatch.v1.Checks'
       title: Watched
       additionalProperties: false
       description: Watched says how much of a span of time some paths were watched for. An answer that finds nothing says nothing of the rest.

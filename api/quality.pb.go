@@ -27,7 +27,7 @@ type Level int32
 
 const (
 	Level_LEVEL_UNSPECIFIED Level = 0
-	// They are too few, or they disagree.
+	// They are too few, they disagree, or a failover has left no usual round trip to compare them with.
 	Level_LEVEL_TOO_LITTLE Level = 1
 	Level_LEVEL_USUAL      Level = 2
 	// It is raised for the probes that passed here, but nothing shows that it arises here.
@@ -300,7 +300,9 @@ type Quality struct {
 	// Zero for a label.
 	VantagePoints uint32 `protobuf:"varint,13,opt,name=vantage_points,json=vantagePoints,proto3" json:"vantage_points,omitempty"`
 	// Some shard's probes are missing, for all of the minute or for part.
-	Partial       bool `protobuf:"varint,14,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,14,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Loss arises here only by replies that their senders may ration. No destination's echo bears it out, so no packet may be lost.
+	RepliesOnly   *bool `protobuf:"varint,15,opt,name=replies_only,json=repliesOnly,proto3,oneof" json:"replies_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +435,13 @@ func (x *Quality) GetPartial() bool {
 	return false
 }
 
+func (x *Quality) GetRepliesOnly() bool {
+	if x != nil && x.RepliesOnly != nil {
+		return *x.RepliesOnly
+	}
+	return false
+}
+
 // Degradation is a time in which a link adds delay or loses packets.
 type Degradation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -446,9 +455,13 @@ type Degradation struct {
 	// It ended because it was six hours old, and the link may not have recovered.
 	Settled bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	// Only an alert has the rest: the rules that have matched, when the first did, and the paths through latest.hop.
-	Rules         []string               `protobuf:"bytes,7,rep,name=rules,proto3" json:"rules,omitempty"`
-	AlertedAt     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=alerted_at,json=alertedAt,proto3" json:"alerted_at,omitempty"`
-	Paths         uint32                 `protobuf:"varint,9,opt,name=paths,proto3" json:"paths,omitempty"`
+	Rules     []string               `protobuf:"bytes,7,rep,name=rules,proto3" json:"rules,omitempty"`
+	AlertedAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=alerted_at,json=alertedAt,proto3" json:"alerted_at,omitempty"`
+	Paths     uint32                 `protobuf:"varint,9,opt,name=paths,proto3" json:"paths,omitempty"`
+	// It has not ended, but too few probes have crossed the link in the last minutes to show whether it goes on.
+	Unconfirmed *bool `protobuf:"varint,10,opt,name=unconfirmed,proto3,oneof" json:"unconfirmed,omitempty"`
+	// It ended because another link proved to account for it.
+	Withdrawn     *bool `protobuf:"varint,11,opt,name=withdrawn,proto3,oneof" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +559,20 @@ func (x *Degradation) GetPaths() uint32 {
 	return 0
 }
 
+func (x *Degradation) GetUnconfirmed() bool {
+	if x != nil && x.Unconfirmed != nil {
+		return *x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Degradation) GetWithdrawn() bool {
+	if x != nil && x.Withdrawn != nil {
+		return *x.Withdrawn
+	}
+	return false
+}
+
 var File_changewatch_v1_quality_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_quality_proto_rawDesc = "" +
@@ -566,7 +593,7 @@ const file_changewatch_v1_quality_proto_rawDesc = "" +
 	"\tmore_rows\x18\x05 \x01(\rR\bmoreRows\x12#\n" +
 	"\rempty_minutes\x18\x06 \x01(\rR\femptyMinutes\x12'\n" +
 	"\x0fpartial_minutes\x18\a \x01(\rR\x0epartialMinutes\x12?\n" +
-	"\fdegradations\x18\b \x03(\v2\x1b.changewatch.v1.DegradationR\fdegradations\"\xa7\x04\n" +
+	"\fdegradations\x18\b \x03(\v2\x1b.changewatch.v1.DegradationR\fdegradations\"\xe0\x04\n" +
 	"\aQuality\x122\n" +
 	"\x06minute\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x06minute\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -582,10 +609,12 @@ const file_changewatch_v1_quality_proto_rawDesc = "" +
 	"\floss_percent\x18\v \x01(\x02H\x02R\vlossPercent\x88\x01\x01\x12\x16\n" +
 	"\x06probes\x18\f \x01(\rR\x06probes\x12%\n" +
 	"\x0evantage_points\x18\r \x01(\rR\rvantagePoints\x12\x18\n" +
-	"\apartial\x18\x0e \x01(\bR\apartialB\t\n" +
+	"\apartial\x18\x0e \x01(\bR\apartial\x12&\n" +
+	"\freplies_only\x18\x0f \x01(\bH\x03R\vrepliesOnly\x88\x01\x01B\t\n" +
 	"\a_rtt_msB\v\n" +
 	"\t_added_msB\x0f\n" +
-	"\r_loss_percent\"\xd7\x02\n" +
+	"\r_loss_percentB\x0f\n" +
+	"\r_replies_only\"\xbf\x03\n" +
 	"\vDegradation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12/\n" +
@@ -596,7 +625,13 @@ const file_changewatch_v1_quality_proto_rawDesc = "" +
 	"\x05rules\x18\a \x03(\tR\x05rules\x129\n" +
 	"\n" +
 	"alerted_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\talertedAt\x12\x14\n" +
-	"\x05paths\x18\t \x01(\rR\x05paths*n\n" +
+	"\x05paths\x18\t \x01(\rR\x05paths\x12%\n" +
+	"\vunconfirmed\x18\n" +
+	" \x01(\bH\x00R\vunconfirmed\x88\x01\x01\x12!\n" +
+	"\twithdrawn\x18\v \x01(\bH\x01R\twithdrawn\x88\x01\x01B\x0e\n" +
+	"\f_unconfirmedB\f\n" +
+	"\n" +
+	"_withdrawn*n\n" +
 	"\x05Level\x12\x15\n" +
 	"\x11LEVEL_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10LEVEL_TOO_LITTLE\x10\x01\x12\x0f\n" +
@@ -660,6 +695,7 @@ func file_changewatch_v1_quality_proto_init() {
 	file_changewatch_v1_event_proto_init()
 	file_changewatch_v1_network_proto_init()
 	file_changewatch_v1_quality_proto_msgTypes[2].OneofWrappers = []any{}
+	file_changewatch_v1_quality_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

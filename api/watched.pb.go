@@ -112,13 +112,16 @@ type Watched struct {
 	// The paths that the answer is about.
 	Paths uint64 `protobuf:"varint,3,opt,name=paths,proto3" json:"paths,omitempty"`
 	// The least part of the span for which the average one of them was watched. It is 1 only if there are paths and no gaps.
+	// A path is watched while its vantage point probes and it waits for its turn, which is enough to find a change of many paths.
 	Share float64 `protobuf:"fixed64,4,opt,name=share,proto3" json:"share,omitempty"`
 	// The 20 that cost most, oldest first. Gaps of different reasons may overlap.
 	Gaps []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// How many more there are.
 	MoreGaps uint32 `protobuf:"varint,6,opt,name=more_gaps,json=moreGaps,proto3" json:"more_gaps,omitempty"`
 	// The target of a listed prefix that answers for the filter's addresses, wherever they are not probed themselves.
-	StandIn       *string `protobuf:"bytes,7,opt,name=stand_in,json=standIn,proto3,oneof" json:"stand_in,omitempty"`
+	StandIn *string `protobuf:"bytes,7,opt,name=stand_in,json=standIn,proto3,oneof" json:"stand_in,omitempty"`
+	// How many of them had that turn. Unset if there are none, or a server of an earlier release was asked.
+	Checks        *Checks `protobuf:"bytes,8,opt,name=checks,proto3" json:"checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +205,119 @@ func (x *Watched) GetStandIn() string {
 	return ""
 }
 
+func (x *Watched) GetChecks() *Checks {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
+// Checks says which paths were probed themselves, and which cannot show an outage. Paths that have no route now are in no count.
+type Checks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many paths were read. If that is fewer than Watched.paths, the counts are estimates, and the oldest check is the sample's.
+	Sampled uint64 `protobuf:"varint,1,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	// Those whose last answered probe was in the span, before it, and after it. Only a path's last is kept.
+	During uint64 `protobuf:"varint,2,opt,name=during,proto3" json:"during,omitempty"`
+	Before uint64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
+	After  uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	// Those that were imported, and have not been probed since. They are in none of those three.
+	Never  uint64                 `protobuf:"varint,5,opt,name=never,proto3" json:"never,omitempty"`
+	Oldest *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	// Those whose destinations do not answer, so that an outage beyond their last router cannot be seen.
+	Silent uint64 `protobuf:"varint,7,opt,name=silent,proto3" json:"silent,omitempty"`
+	// Those that are refused, loop or go dark now, whether or not an event has them.
+	Stopped       uint64 `protobuf:"varint,8,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checks) Reset() {
+	*x = Checks{}
+	mi := &file_changewatch_v1_watched_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checks) ProtoMessage() {}
+
+func (x *Checks) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_watched_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checks.ProtoReflect.Descriptor instead.
+func (*Checks) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_watched_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Checks) GetSampled() uint64 {
+	if x != nil {
+		return x.Sampled
+	}
+	return 0
+}
+
+func (x *Checks) GetDuring() uint64 {
+	if x != nil {
+		return x.During
+	}
+	return 0
+}
+
+func (x *Checks) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *Checks) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Checks) GetNever() uint64 {
+	if x != nil {
+		return x.Never
+	}
+	return 0
+}
+
+func (x *Checks) GetOldest() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Oldest
+	}
+	return nil
+}
+
+func (x *Checks) GetSilent() uint64 {
+	if x != nil {
+		return x.Silent
+	}
+	return 0
+}
+
+func (x *Checks) GetStopped() uint64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return 0
+}
+
 // Gap is a time in which some paths were not watched.
 type Gap struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -220,7 +336,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_changewatch_v1_watched_proto_msgTypes[1]
+	mi := &file_changewatch_v1_watched_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +348,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_watched_proto_msgTypes[1]
+	mi := &file_changewatch_v1_watched_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +361,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_watched_proto_rawDescGZIP(), []int{1}
+	return file_changewatch_v1_watched_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Gap) GetSince() *timestamppb.Timestamp {
@@ -301,7 +417,7 @@ var File_changewatch_v1_watched_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_watched_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/watched.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8c\x02\n" +
+	"\x1cchangewatch/v1/watched.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\x02\n" +
 	"\aWatched\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x14\n" +
@@ -309,8 +425,18 @@ const file_changewatch_v1_watched_proto_rawDesc = "" +
 	"\x05share\x18\x04 \x01(\x01R\x05share\x12'\n" +
 	"\x04gaps\x18\x05 \x03(\v2\x13.changewatch.v1.GapR\x04gaps\x12\x1b\n" +
 	"\tmore_gaps\x18\x06 \x01(\rR\bmoreGaps\x12\x1e\n" +
-	"\bstand_in\x18\a \x01(\tH\x00R\astandIn\x88\x01\x01B\v\n" +
-	"\t_stand_in\"\x88\x02\n" +
+	"\bstand_in\x18\a \x01(\tH\x00R\astandIn\x88\x01\x01\x12.\n" +
+	"\x06checks\x18\b \x01(\v2\x16.changewatch.v1.ChecksR\x06checksB\v\n" +
+	"\t_stand_in\"\xe4\x01\n" +
+	"\x06Checks\x12\x18\n" +
+	"\asampled\x18\x01 \x01(\x04R\asampled\x12\x16\n" +
+	"\x06during\x18\x02 \x01(\x04R\x06during\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05never\x18\x05 \x01(\x04R\x05never\x122\n" +
+	"\x06oldest\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x06oldest\x12\x16\n" +
+	"\x06silent\x18\a \x01(\x04R\x06silent\x12\x18\n" +
+	"\astopped\x18\b \x01(\x04R\astopped\"\x88\x02\n" +
 	"\x03Gap\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x121\n" +
@@ -346,25 +472,28 @@ func file_changewatch_v1_watched_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_watched_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_changewatch_v1_watched_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_changewatch_v1_watched_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_changewatch_v1_watched_proto_goTypes = []any{
 	(GapReason)(0),                // 0: changewatch.v1.GapReason
 	(*Watched)(nil),               // 1: changewatch.v1.Watched
-	(*Gap)(nil),                   // 2: changewatch.v1.Gap
-	(*timestamppb.Timestamp)(nil), // 3: google.protobuf.Timestamp
+	(*Checks)(nil),                // 2: changewatch.v1.Checks
+	(*Gap)(nil),                   // 3: changewatch.v1.Gap
+	(*timestamppb.Timestamp)(nil), // 4: google.protobuf.Timestamp
 }
 var file_changewatch_v1_watched_proto_depIdxs = []int32{
-	3, // 0: changewatch.v1.Watched.since:type_name -> google.protobuf.Timestamp
-	3, // 1: changewatch.v1.Watched.until:type_name -> google.protobuf.Timestamp
-	2, // 2: changewatch.v1.Watched.gaps:type_name -> changewatch.v1.Gap
-	3, // 3: changewatch.v1.Gap.since:type_name -> google.protobuf.Timestamp
-	3, // 4: changewatch.v1.Gap.until:type_name -> google.protobuf.Timestamp
-	0, // 5: changewatch.v1.Gap.reason:type_name -> changewatch.v1.GapReason
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 0: changewatch.v1.Watched.since:type_name -> google.protobuf.Timestamp
+	4, // 1: changewatch.v1.Watched.until:type_name -> google.protobuf.Timestamp
+	3, // 2: changewatch.v1.Watched.gaps:type_name -> changewatch.v1.Gap
+	2, // 3: changewatch.v1.Watched.checks:type_name -> changewatch.v1.Checks
+	4, // 4: changewatch.v1.Checks.oldest:type_name -> google.protobuf.Timestamp
+	4, // 5: changewatch.v1.Gap.since:type_name -> google.protobuf.Timestamp
+	4, // 6: changewatch.v1.Gap.until:type_name -> google.protobuf.Timestamp
+	0, // 7: changewatch.v1.Gap.reason:type_name -> changewatch.v1.GapReason
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_watched_proto_init() }
@@ -379,7 +508,7 @@ func file_changewatch_v1_watched_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_watched_proto_rawDesc), len(file_changewatch_v1_watched_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
