@@ -15,7 +15,7 @@ const readMeter link.Method[quality.Question, quality.Report] = PeerPath + "Read
 // meterWait is how long a minute's figures wait for a shard. One server that leads the full size takes 20 s over its reports.
 const meterWait = 45 * time.Second
 
-// ReadMeters implements oncall.Meters.
+// ReadMeters implements delay.Meters.
 func (s *Server) ReadMeters(ctx context.Context, ask func(shard int) *quality.Question) []*quality.Report {
 	ctx, cancel := context.WithTimeout(ctx, meterWait)
 	defer cancel()

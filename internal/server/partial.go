@@ -3,7 +3,7 @@ package server
 import (
 	"context"
 
-	"changewatch.dev/changewatch/internal/alert/oncall"
+	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
@@ -11,23 +11,23 @@ import (
 	"changewatch.dev/changewatch/internal/store/watched"
 )
 
-// Without implements oncall.Host.
-func (s *Server) Without(shards []int) oncall.Host {
+// Without implements host.Host.
+func (s *Server) Without(shards []int) host.Host {
 	return struct {
 		*Server
 		*query.Service
 	}{s, s.Omitting(shards)}
 }
 
-// Among implements oncall.Host.
-func (s *Server) Among(own *watched.Own, region *border.Region) oncall.Paths {
+// Among implements host.Host.
+func (s *Server) Among(own *watched.Own, region *border.Region) host.Paths {
 	return s.Narrowed(own, region)
 }
 
-// Upgrading implements oncall.Host.
+// Upgrading implements host.Host.
 func (s *Server) Upgrading() bool { return s.replicas.node.Version() < roster.SecondVersion }
 
-// Trails implements oncall.Host.
+// Trails implements host.Host.
 func (s *Server) Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error) {
 	if s.Upgrading() {
 		return nil, nil

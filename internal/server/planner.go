@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/alert/oncall"
+	"changewatch.dev/changewatch/internal/alert/summons"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
@@ -98,7 +98,7 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 			return nil, err
 		}
 		measured := wire.Time(res.GetRoute().GetMeasuredAt())
-		if wanted := oncall.WantedAfter(ctx, wire.Time(res.GetAsOf())); wanted != 0 && s.Node().Version() >= roster.SecondVersion {
+		if wanted := summons.WantedAfter(ctx, wire.Time(res.GetAsOf())); wanted != 0 && s.Node().Version() >= roster.SecondVersion {
 			after = cmp.Or(after, wanted)
 			if res.GetImported() {
 				after = max(after, measured)

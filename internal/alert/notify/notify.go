@@ -1,4 +1,4 @@
-// Package notify carries alerts to webhooks and to Alertmanager. Each call is one attempt; the caller tries again.
+// Package notify carries alerts to webhooks and to Alertmanager. A Receiver makes one attempt, and a Dispatcher tries again.
 package notify
 
 import (

@@ -26,7 +26,7 @@ func (crossed) Crossing(_ context.Context, place border.Place, _ func(*api.Cause
 
 func TestARouterWithAPrivateLoopbackNeedsNoVantagePoint(t *testing.T) {
 	s := newScene(t)
-	s.watcher.host = crossed{s}
+	s.watcher.Host = crossed{s}
 	ports := []*api.Interface{{Address: "10.0.0.1", Router: "br", Name: "lo0"}, {Address: "192.0.2.6", Router: "br", Name: "a"}, {Address: "192.0.2.9", Router: "br", Name: "b"}}
 	ports = append(ports, &api.Interface{Address: "10.0.0.2", Router: "pe", Name: "lo0"}, &api.Interface{Address: "192.0.2.2", Router: "pe", Name: "a"})
 	if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {
@@ -41,7 +41,7 @@ func TestARouterWithAPrivateLoopbackNeedsNoVantagePoint(t *testing.T) {
 		}
 	}
 	through := &api.ListPathsRequest{Through: "br"}
-	if err := s.watcher.resolve(t.Context(), through); err != nil || through.GetThrough() != "192.0.2.6,192.0.2.9" {
+	if err := s.watcher.Resolve(t.Context(), through); err != nil || through.GetThrough() != "192.0.2.6,192.0.2.9" {
 		t.Errorf("its paths are those through %s: %v", through.GetThrough(), err)
 	}
 	if res, err := s.watcher.GetImpact(t.Context(), &api.GetImpactRequest{Hop: "pe"}); res.GetPaths() != 2 || len(res.GetWarnings()) != 1 {
@@ -69,7 +69,7 @@ func (s inTransit) ListEvents(_ context.Context, req *api.ListEventsRequest) (*a
 func TestAReportOnAnASCountsWhatSurelyHappenedInIt(t *testing.T) {
 	for presence, want := range map[api.Presence]float64{api.Presence_PRESENCE_SURELY: 20, api.Presence_PRESENCE_PERHAPS: 0} {
 		s := newScene(t)
-		s.watcher.host = inTransit{s, presence}
+		s.watcher.Host = inTransit{s, presence}
 		s.move("ams", 20, s.way(2, 3, 99), s.way(2, 4, 99))
 		s.skip(time.Minute)
 		res, err := s.watcher.GetSummary(t.Context(), &api.GetSummaryRequest{Filter: &api.PathFilter{Asn: 7}, OrAtAsn: true})
@@ -99,7 +99,7 @@ func (s halfWatched) GetEvent(ctx context.Context, req *api.GetEventRequest) (*a
 
 func TestAPostMortemSaysWhatWasNotWatched(t *testing.T) {
 	s := newScene(t)
-	s.watcher.host = halfWatched{s}
+	s.watcher.Host = halfWatched{s}
 	s.move("ams", 20, s.way(2, 3, 99), s.way(2, 4, 99))
 	s.skip(time.Minute)
 	if res, err := s.watcher.GetReport(t.Context(), &api.DescribeEventRequest{Id: 1}); !strings.Contains(res.GetHtml(), "Watched for 50.0%") {

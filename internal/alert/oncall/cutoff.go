@@ -1,7 +1,6 @@
 package oncall
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,7 +11,10 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/digest"
-	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/impact"
+	"changewatch.dev/changewatch/internal/alert/recovery"
+	"changewatch.dev/changewatch/internal/alert/summons"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
@@ -28,9 +30,9 @@ func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 		return l.traceInHold(s.Event, rules)
 	}
 	// What one round of a flap left behind is no change in the next, and so not among its paths.
-	rounds := roundsOf(s.Event)
-	if len(rounds) > roundsAssessed {
-		rounds = slices.Delete(rounds, 1, len(rounds)-roundsAssessed+1)
+	rounds := host.RoundsOf(s.Event)
+	if len(rounds) > impact.RoundsAssessed {
+		rounds = slices.Delete(rounds, 1, len(rounds)-impact.RoundsAssessed+1)
 	}
 	onOutages := slices.DeleteFunc(l.cfg.InForce(), func(r alert.Rule) bool { return r.MinUnreachable == 0 || !slices.Contains(rules, r.Name) })
 	for _, rule := range onOutages {
@@ -49,7 +51,7 @@ func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 		}
 	}
 	for _, rule := range onOutages { // one customer's paths hold no other's rule
-		if at := undoneAt(s.Event); at != 0 && (s.CutOff > 0 || l.state.CarriesSum(s.Event.GetId())) && s.Holding[rule.Name] == 0 {
+		if at := recovery.UndoneAt(s.Event); at != 0 && (s.CutOff > 0 || l.state.CarriesSum(s.Event.GetId())) && s.Holding[rule.Name] == 0 {
 			s.Calm[rule.Name] = at
 		}
 	}
@@ -59,7 +61,7 @@ func (l *looking) cutOff(s *alert.Sight, rules []string) error {
 // traceInHold has the rules' paths traced after an undo, so that the answer is there when the hold ends.
 func (l *looking) traceInHold(e *api.Event, rules []string) error {
 	for _, rule := range l.cfg.InForce() {
-		if undoneAt(e) != 0 && rule.MinUnreachable > 0 && slices.Contains(rules, rule.Name) {
+		if recovery.UndoneAt(e) != 0 && rule.MinUnreachable > 0 && slices.Contains(rules, rule.Name) {
 			if _, err := l.stillMatches(rule, e); err != nil {
 				return err
 			}
@@ -89,7 +91,7 @@ func (l *looking) outlasting() error {
 
 func (l *looking) outlast(w *api.Window, rule alert.Rule) error {
 	events, err := remember(l, question{topic: eventsOfWindow, rule: w.GetName() + "\n" + rule.Name}, recountEvery, func() ([]*api.Event, error) {
-		return l.allEvents(l.ctx, &api.ListEventsRequest{Since: w.GetStart(), Until: w.GetEnd(), Filter: rule.Filter(), MinPaths: rule.Least(0)})
+		return l.AllEvents(l.ctx, &api.ListEventsRequest{Since: w.GetStart(), Until: w.GetEnd(), Filter: rule.Filter(), MinPaths: rule.Least(0)})
 	})
 	for _, e := range events {
 		goesOn := func(other *alert.Window) bool {
@@ -136,8 +138,8 @@ func (l *looking) stillCutOff(rule alert.Rule, round *api.Event) (alert.Extent, 
 // A path that nothing has shown to have moved since stays where the round put it.
 func (l *looking) stillUnreachable(ctx context.Context, round *api.Event, filter *api.PathFilter) (alert.Extent, error) {
 	return l.unreachableOf(ctx, round, filter, func(paths []*api.Path, sample digest.Sample) error {
-		tracked, found := map[*api.Path]*api.Path{}, map[*api.Path]whereabouts{}
-		if err := l.eachAsItIs(ctx, paths, func(p, now *api.Path) { tracked[p] = now }); err != nil {
+		tracked, found := map[*api.Path]*api.Path{}, map[*api.Path]recovery.Whereabouts{}
+		if err := l.EachAsItIs(ctx, paths, func(p, now *api.Path) { tracked[p] = now }); err != nil {
 			return err
 		}
 		var wanted []*api.Path
@@ -146,30 +148,30 @@ func (l *looking) stillUnreachable(ctx context.Context, round *api.Event, filter
 			switch measured := wire.Time(now.GetRoute().GetMeasuredAt()); {
 			case now == nil:
 				sample.Dismiss(i)
-			case measured > lastSign(round, p):
+			case measured > recovery.LastSign(round, p):
 				was := sample.IsCutOff(i)
-				if sample.Revise(i, hopsOf(now.GetRoute())); sample.IsCutOff(i) {
-					if found[p] = away; l.now.Sub(measured) > recountEvery {
+				if sample.Revise(i, host.HopsOf(now.GetRoute())); sample.IsCutOff(i) {
+					if found[p] = recovery.Away; l.now.Sub(measured) > recountEvery {
 						wanted = append(wanted, p)
 					}
 				} else if was {
-					found[p] = back
+					found[p] = recovery.Back
 				}
 			case sample.IsCutOff(i):
-				found[p], wanted = untraced(round, p, now), append(wanted, p)
-				if !now.GetCurrent() && l.now.Sub(undoneAt(round)) < checksWithin {
-					found[p] = unprobed
+				found[p], wanted = recovery.Untraced(round, p, now), append(wanted, p)
+				if !now.GetCurrent() && l.now.Sub(recovery.UndoneAt(round)) < checksWithin {
+					found[p] = recovery.Unprobed
 				}
 			}
 		}
-		withhold(paths, found)
+		recovery.Withhold(paths, found)
 		for i, p := range paths {
-			if found[p] == presumed {
+			if found[p] == recovery.Presumed {
 				sample.Dismiss(i)
 			}
 		}
 		if round.GetClosedAt() != nil {
-			l.summons.call(fmt.Sprint("alert ", round.GetId(), round.GetRound(), filter), wanted, mostSummoned)
+			l.Summons.Call(fmt.Sprint("alert ", round.GetId(), round.GetRound(), filter), wanted, summons.Most)
 		}
 		return nil
 	})
@@ -177,11 +179,11 @@ func (l *looking) stillUnreachable(ctx context.Context, round *api.Event, filter
 
 // unreachableOf measures a round by a sample of its paths, once that has been amended.
 func (d *Desk) unreachableOf(ctx context.Context, round *api.Event, filter *api.PathFilter, amend func([]*api.Path, digest.Sample) error) (x alert.Extent, err error) {
-	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: round.GetId(), Round: round.GetRound(), Filter: filter, Top: 1})
+	res, err := d.Host.GetEvent(ctx, &api.GetEventRequest{Id: round.GetId(), Round: round.GetRound(), Filter: filter, Top: 1})
 	if err != nil {
 		return x, err
 	}
-	sample, paths, err := d.sample(ctx, res.GetEvent(), filter)
+	sample, paths, err := d.Sample(ctx, res.GetEvent(), filter)
 	if err != nil {
 		return x, err
 	}
@@ -189,23 +191,8 @@ func (d *Desk) unreachableOf(ctx context.Context, round *api.Event, filter *api.
 		return x, err
 	}
 	var weights *catalog.Weights
-	d.peek(func(c *catalog.State) { weights = c.Weights() })
+	d.Peek(func(c *catalog.State) { weights = c.Weights() })
 	x.Paths, x.Weight = res.GetEvent().GetTally().GetReported(), res.GetWeight()
 	x.Unreachable, x.UnreachableWeight = sample.Impact(x.Paths).GetUnreachable(), x.Weight*sample.UnreachableShare(x.Paths, weights.Of)
 	return x, nil
-}
-
-// hopsOf returns a route that the server wrote, or the empty one for none.
-func hopsOf(r *api.Route) route.Route {
-	t, _ := wire.ParseTrace(r)
-	return t.Route
-}
-
-// lastSign is when a path was last seen on its new route or, if it never was, when the round ended or opened.
-func lastSign(round *api.Event, p *api.Path) route.Time {
-	seen := wire.Time(p.GetProof().GetAt())
-	if !p.GetNewRoute().GetPredicted() {
-		seen = max(seen, wire.Time(p.GetNewRoute().GetMeasuredAt()))
-	}
-	return cmp.Or(seen, wire.Time(round.GetClosedAt()), wire.Time(round.GetOpenedAt()))
 }

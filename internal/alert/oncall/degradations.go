@@ -10,124 +10,61 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/delay"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/inventory"
 	"changewatch.dev/changewatch/internal/quality"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/store/catalog"
-	"changewatch.dev/changewatch/internal/store/codec"
 )
-
-// linksKept and labelsKept bound what is stored of a minute.
-const linksKept, labelsKept = 2000, 1000
-
-// Meters reaches those of the shards' leaders.
-type Meters interface {
-	// ReadMeters returns a report for each shard, or nil for one that gave none in time.
-	ReadMeters(ctx context.Context, ask func(shard int) *quality.Question) []*quality.Report
-}
-
-// Gauge stores each minute's delay and loss whenever this server leads the catalog, until ctx ends.
-func (d *Desk) Gauge(ctx context.Context, meters Meters) {
-	d.repeat(ctx, "adding up delay and loss", func(ctx context.Context) error { return d.gauge(ctx, meters) })
-}
-
-func decodeQuality(data []byte) (s quality.State, err error) {
-	if len(data) > 0 {
-		err = codec.Unmarshal(data, &s)
-	}
-	return s, err
-}
-
-func (d *Desk) gauge(ctx context.Context, meters Meters) error {
-	old, now, err := d.setting(ctx, qualityKey)
-	if err != nil {
-		return err
-	}
-	minute := quality.Due(now)
-	if shared, err := d.quality.of(old, decodeQuality); err != nil || minute <= shared.Through {
-		return err
-	}
-	state, _ := decodeQuality(old) // as it has just done
-	sheet := state.Advance(minute, meters.ReadMeters(ctx, func(shard int) *quality.Question { return state.Ask(shard, minute) }))
-	d.annotator().trim(sheet, state.Degradations)
-	e := &catalog.Entry{Swap: &catalog.Swap{Key: qualityKey, Old: old}, Sheet: &catalog.Sheet{Minute: uint32(minute)}}
-	e.Swap.New, _ = codec.Marshal(state) // plain data always encodes
-	for _, page := range sheet.Split() {
-		data, _ := codec.Marshal(page)
-		e.Sheet.Pages = append(e.Sheet.Pages, data)
-	}
-	_, err = d.host.Commit(ctx, e)
-	return err
-}
-
-// trim keeps the links that are or lately were degraded, then the operator's own, and then the busiest.
-func (t territory) trim(sheet *quality.Sheet, degradations []*quality.Degradation) {
-	degraded := map[quality.Link]bool{}
-	for _, d := range degradations {
-		degraded[d.Figures.Link] = true
-	}
-	var first, own, rest []quality.Figures
-	for _, f := range sheet.Links {
-		switch {
-		case degraded[f.Link]:
-			first = append(first, f)
-		case t.ours(t.ownerOf(f.Link.Hop, f.Link.Hop).as) || t.ours(t.ownerOf(f.Near, f.Link.Hop).as):
-			own = append(own, f)
-		case len(rest) < linksKept:
-			rest = append(rest, f)
-		}
-	}
-	sheet.Links = slices.Concat(first, own, rest)[:min(len(sheet.Links), linksKept)]
-	slices.SortStableFunc(sheet.Labels, func(a, b quality.Figures) int { return cmp.Compare(b.Worst(), a.Worst()) })
-	sheet.Labels = sheet.Labels[:min(len(sheet.Labels), labelsKept)]
-}
 
 // crier shows the state of alerts each minute's degradations.
 type crier struct {
-	*Desk
+	*delay.Meter
+	config  func() alert.Config
 	through quality.Minute
 }
 
 func (c *crier) step(ctx context.Context) error {
-	state, _, err := c.readQuality(ctx)
+	state, _, err := c.ReadQuality(ctx)
 	if err != nil || state.Through == c.through {
 		return err
 	}
-	cfg, notes, host := c.setup.Load().Config, c.annotator(), c.host
-	if silent := host.Silent(ctx); len(silent) > 0 {
-		host = host.Without(silent)
+	cfg, notes, server := c.config(), routers{Annotator: c.Annotator()}, c.Host
+	if silent := server.Silent(ctx); len(silent) > 0 {
+		server = server.Without(silent)
 	}
-	alerts, _, err := c.readAlerts(ctx)
+	alerts, _, err := c.ReadAlerts(ctx)
 	if err != nil {
 		return err
 	}
 	scopes := map[string]alert.Scope{}
 	for _, w := range alerts.Windows {
 		if plan := w.Plan.Is; len(state.Degradations) > 0 && plan.GetEnd().AsTime().After(state.Through.Start().Std()) {
-			scopes[plan.GetName()] = notes.inventory.scope(plan.GetHops())
+			scopes[plan.GetName()] = notes.Inventory.Scope(plan.GetHops())
 		}
 	}
 	if len(cfg.DegradationRules()) > 0 {
-		if notes.successors, err = notes.successorsOf(ctx, host, state.Degradations); err != nil {
+		if notes.successors, err = notes.successorsOf(ctx, server, state.Degradations); err != nil {
 			return err
 		}
 	}
 	var sights []alert.DegradationSight
 	for _, d := range state.Degradations {
-		sight := alert.DegradationSight{Degradation: notes.degradation(d)}
+		sight := alert.DegradationSight{Degradation: delay.Degradation(notes.Annotator, d)}
 		link := sight.GetLatest().GetLink()
-		sight.Site = alert.Site{Places: append(notes.placesOf(link), notes.networksOf(link)...), Scopes: scopes}
+		sight.Site = alert.Site{Places: append(notes.PlacesOf(link), notes.NetworksOf(link)...), Scopes: scopes}
 		if vp := sight.GetLatest().GetVantagePoint(); vp != "" {
 			sight.Site.VantagePoints = []string{vp}
 		}
 		twins := notes.degradedTwins(d, state.Degradations)
-		rules := slices.DeleteFunc(slices.Clone(cfg.DegradationRules()), func(r alert.Rule) bool { return !notes.concerns(r, link) })
-		if err := matchDegradation(ctx, host, rules, sight.Degradation, twins); err != nil {
+		rules := slices.DeleteFunc(slices.Clone(cfg.DegradationRules()), func(r alert.Rule) bool { return !notes.Concerns(r, link) })
+		if err := matchDegradation(ctx, server, rules, sight.Degradation, twins); err != nil {
 			return err
 		}
 		sight.Rules = untoldOfLink(sight.GetRules(), slices.Concat(twins, notes.degradedReturns(d, state.Degradations)), alerts, sights)
 		sights = append(sights, sight)
 	}
-	_, err = c.changeAlerts(ctx, func(now route.Time, s *alert.State) error {
+	_, err = c.ChangeAlerts(ctx, func(now route.Time, s *alert.State) error {
 		s.FollowDegradations(cfg, now, state.Through.Start(), sights)
 		return nil
 	})
@@ -139,12 +76,12 @@ func (c *crier) step(ctx context.Context) error {
 
 // degradedTwins returns the other degradations that are of the same link, in the same direction: that in the other IP version
 // or, if its far end is silent, those that go by the other ports into its router.
-func (t territory) degradedTwins(d *quality.Degradation, all []*quality.Degradation) []*quality.Degradation {
+func (t routers) degradedTwins(d *quality.Degradation, all []*quality.Degradation) []*quality.Degradation {
 	link := d.Figures.Link
 	if d.Ended != 0 || link.Hop.Local() {
 		return nil
 	}
-	twins := t.inventory.twins(link.Hop)
+	twins := t.Inventory.Twins(link.Hop)
 	return slices.DeleteFunc(slices.Clone(all), func(o *quality.Degradation) bool {
 		other := o.Figures.Link
 		same := slices.Contains(twins, other.Hop) || link.Onward && t.oneRouter(d, o)
@@ -153,7 +90,7 @@ func (t territory) degradedTwins(d *quality.Degradation, all []*quality.Degradat
 }
 
 // degradedReturns returns those that began with a degradation, and lead the other way between its router and silence.
-func (t territory) degradedReturns(d *quality.Degradation, all []*quality.Degradation) []*quality.Degradation {
+func (t routers) degradedReturns(d *quality.Degradation, all []*quality.Degradation) []*quality.Degradation {
 	opposite := func(out, in *quality.Figures) bool {
 		return out.Link.Onward && !in.Near.Answers() && out.Link.VP == in.Link.VP
 	}
@@ -165,7 +102,7 @@ func (t territory) degradedReturns(d *quality.Degradation, all []*quality.Degrad
 // untoldOfLink leaves out the rules under which one of a link's twins has an alert, or is about to.
 func untoldOfLink(rules []string, twins []*quality.Degradation, alerts *alert.State, sights []alert.DegradationSight) []string {
 	without := func(d *api.Degradation) {
-		if d.GetEndedAt() == nil && slices.ContainsFunc(twins, func(twin *quality.Degradation) bool { return idOf(twin) == d.GetId() }) {
+		if d.GetEndedAt() == nil && slices.ContainsFunc(twins, func(twin *quality.Degradation) bool { return delay.IDOf(twin) == d.GetId() }) {
 			rules = slices.DeleteFunc(rules, func(rule string) bool { return slices.Contains(d.GetRules(), rule) })
 		}
 	}
@@ -179,10 +116,10 @@ func untoldOfLink(rules []string, twins []*quality.Degradation, alerts *alert.St
 }
 
 // onward estimates how many of so many paths through some ports of a router go on to a hop that does not answer, or to their destination.
-func onward(ctx context.Context, host Host, ports []string, filter *api.PathFilter, paths uint32) (uint32, error) {
+func onward(ctx context.Context, server host.Host, ports []string, filter *api.PathFilter, paths uint32) (uint32, error) {
 	var read, found uint64
-	req := &api.ListPathsRequest{Through: strings.Join(ports, ","), Filter: filter, Routes: true, OneIn: paths / sampleSize}
-	err := (&Desk{host: host}).eachPath(ctx, req, func(p *api.Path) {
+	req := &api.ListPathsRequest{Through: strings.Join(ports, ","), Filter: filter, Routes: true, OneIn: paths / host.SampleSize}
+	err := host.EachListed(ctx, server.ListPaths, req, func(p *api.Path) {
 		hops := p.GetRoute().GetHops()
 		next := slices.IndexFunc(hops, func(hop string) bool { return slices.Contains(ports, hop) }) + 1
 		if read++; next == len(hops) || hops[next] == "*" || hops[next] == p.GetDestination() {
@@ -193,13 +130,13 @@ func onward(ctx context.Context, host Host, ports []string, filter *api.PathFilt
 }
 
 // matchDegradation fills in the rules that match one that goes on, and its paths.
-func matchDegradation(ctx context.Context, host Host, rules []alert.Rule, d *api.Degradation, twins []*quality.Degradation) (failure error) {
+func matchDegradation(ctx context.Context, server host.Host, rules []alert.Rule, d *api.Degradation, twins []*quality.Degradation) (failure error) {
 	q, hops := d.GetLatest(), []string{d.GetLatest().GetHop()}
 	for _, twin := range twins {
 		hops = append(hops, twin.Figures.Link.Hop.String())
 	}
 	count := func(through string, filter *api.PathFilter) uint32 {
-		res, err := host.CountPaths(ctx, &api.ListPathsRequest{Through: through, Filter: filter})
+		res, err := server.CountPaths(ctx, &api.ListPathsRequest{Through: through, Filter: filter})
 		if connect.CodeOf(err) != connect.CodeNotFound { // a rule may name a vantage point that has not come yet, or has gone
 			failure = cmp.Or(failure, err)
 		}
@@ -207,10 +144,10 @@ func matchDegradation(ctx context.Context, host Host, rules []alert.Rule, d *api
 	}
 	crossing := func(filter *api.PathFilter) uint32 {
 		n := count(strings.Join(hops, ","), filter)
-		if n == 0 || hasPort(q.GetLink()) {
+		if n == 0 || inventory.HasPort(q.GetLink()) {
 			return n
 		}
-		n, err := onward(ctx, host, hops, filter, n) // they are the link's near end
+		n, err := onward(ctx, server, hops, filter, n) // they are the link's near end
 		failure = cmp.Or(failure, err)
 		return n
 	}

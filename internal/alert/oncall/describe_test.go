@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/delay"
 	"changewatch.dev/changewatch/internal/quality"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -33,7 +34,7 @@ func TestPathsAreNotSlowerThanALinkThatHadSlowed(t *testing.T) {
 			stored.Pages = append(stored.Pages, data)
 		}
 		_, rows := shard.NewInMemory()
-		entry, _ := codec.Marshal(&catalog.Entry{Swap: &catalog.Swap{Key: qualityKey}, Sheet: stored})
+		entry, _ := codec.Marshal(&catalog.Entry{Swap: &catalog.Swap{Key: delay.QualityKey}, Sheet: stored})
 		if err := s.catalog.Load(rows); err != nil {
 			t.Fatal(err)
 		} else if _, err := s.catalog.Apply(entry, rows); err != nil {
@@ -41,7 +42,7 @@ func TestPathsAreNotSlowerThanALinkThatHadSlowed(t *testing.T) {
 		}
 		next, _ := timed(4, 40*time.Millisecond)
 		s.move("ams", 30, old, next)
-		sample, _, err := s.watcher.sample(t.Context(), s.event, nil)
+		sample, _, err := s.watcher.Sample(t.Context(), s.event, nil)
 		if got := sample.Impact(30).GetSlower(); err != nil || (got != nil) != slower {
 			t.Errorf("with verdict %d, %v are slower: %v", verdict, got, err)
 		}

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/recovery"
+	"changewatch.dev/changewatch/internal/alert/summons"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -15,7 +17,7 @@ type tracer struct {
 }
 
 func (h tracer) Trace(ctx context.Context, _ *api.TraceRequest) (*api.GetRouteResponse, error) {
-	h.wanted <- WantedAfter(ctx, h.now)
+	h.wanted <- summons.WantedAfter(ctx, h.now)
 	return &api.GetRouteResponse{}, nil
 }
 
@@ -23,14 +25,14 @@ func (h tracer) Trace(ctx context.Context, _ *api.TraceRequest) (*api.GetRouteRe
 func TestAnyTraceSinceAnUndoAnswersForItsPath(t *testing.T) {
 	s := newScene(t, cut)
 	s.undoUnseen(10)
-	undo := undoneAt(s.event)
+	undo := recovery.UndoneAt(s.event)
 	s.run(describeEvery)
 	host := tracer{s, make(chan route.Time, 10)}
-	q := &inquirer{Desk: &Desk{host: host, peek: s.watcher.peek, log: s.watcher.log, summons: &summons{}}}
+	q := &inquirer{Desk: New(host, s.watcher.Peek, s.watcher.Log)}
 	if err := q.step(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if q.serve(t.Context(), "ams"); len(host.wanted) != 10 {
+	if q.Summons.Serve(t.Context(), q.Host, "ams"); len(host.wanted) != 10 {
 		t.Fatalf("%d of 10 paths were asked for", len(host.wanted))
 	}
 	if after := <-host.wanted; after != undo {

@@ -9,6 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/hearsay"
+	"changewatch.dev/changewatch/internal/alert/impact"
+	"changewatch.dev/changewatch/internal/alert/inventory"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -20,12 +23,12 @@ type interceptor struct{ desk *Desk }
 
 func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		if err := i.desk.resolve(ctx, req.Any()); err != nil {
+		if err := i.desk.Resolve(ctx, req.Any()); err != nil {
 			return nil, err
 		}
 		top := 0
 		if ask, ok := req.Any().(*api.GetEventRequest); ok && ask.GetEffect() {
-			top, ask.Top = int(ask.GetTop()), max(ask.GetTop(), rankedInHeadlines)
+			top, ask.Top = int(ask.GetTop()), max(ask.GetTop(), impact.RankedInHeadlines)
 		}
 		res, err := next(ctx, req)
 		if err == nil {
@@ -72,7 +75,7 @@ func (s *stream) Receive(m any) error {
 			return s.desk.complete(s.ctx, &api.WatchEventsRequest{Effects: effects, NoBackground: watch.GetNoBackground()}, m)
 		}}
 	}
-	return s.desk.resolve(s.ctx, m)
+	return s.desk.Resolve(s.ctx, m)
 }
 
 func (s *stream) Send(m any) (err error) {
@@ -89,34 +92,34 @@ func (s *stream) Send(m any) (err error) {
 
 // complete adds to an answer what its request asks of the Desk.
 func (d *Desk) complete(ctx context.Context, request, answer any) (err error) {
-	headlines, a := false, d.annotator()
+	headlines, a := false, d.Annotator()
 	switch req := request.(type) {
 	case *api.GetEventRequest:
 		if headlines = req.GetEffect(); headlines {
-			_, err = d.assess(ctx, answer.(*api.GetEventResponse), req.GetFilter())
+			_, err = d.Assess(ctx, answer.(*api.GetEventResponse), req.GetFilter())
 		}
-		err = cmp.Or(err, d.addMessages(a.territory, answer.(*api.GetEventResponse).GetEvent()))
+		err = cmp.Or(err, hearsay.AddTo(d.Client, a.Territory, answer.(*api.GetEventResponse).GetEvent()))
 	case *api.ListEventsRequest:
 		page := answer.(*api.ListEventsResponse)
 		if len(req.GetSides()) > 0 || req.GetNeighbourAsn() != 0 {
-			if len(a.networks.own) == 0 {
-				return errNoNetworks
+			if len(a.Networks.Own) == 0 {
+				return inventory.ErrNoNetworks
 			}
-			a.annotate(page)
-			a.sift(page, req)
+			a.Annotate(page)
+			a.Sift(page, req)
 		}
 		if headlines = req.GetEffects(); headlines {
 			var n int
-			n, err = d.addEffects(ctx, page.GetEvents(), req.GetFilter())
+			n, err = d.AddEffects(ctx, page.GetEvents(), req.GetFilter())
 			wire.CutEvents(page, n)
 		}
 	case *api.GetHistoryRequest:
 		its := &api.PathFilter{VantagePoint: req.GetVantagePoint(), Prefix: req.GetDestination()}
-		answer.(*api.GetHistoryResponse).EventIds, err = d.eventsOf(ctx, its, req.GetSince(), req.GetUntil())
+		answer.(*api.GetHistoryResponse).EventIds, err = d.EventsOf(ctx, its, req.GetSince(), req.GetUntil())
 	case *api.ListChangesRequest:
 		if filter := proto.CloneOf(cmp.Or(req.GetFilter(), &api.PathFilter{})); req.GetPageToken() == "" {
 			filter.VantagePoint = cmp.Or(filter.GetVantagePoint(), req.GetVantagePoint())
-			answer.(*api.ListChangesResponse).EventIds, err = d.eventsOf(ctx, filter, req.GetSince(), req.GetUntil())
+			answer.(*api.ListChangesResponse).EventIds, err = d.EventsOf(ctx, filter, req.GetSince(), req.GetUntil())
 		}
 	case *api.WatchEventsRequest:
 		news := answer.(*api.WatchEventsResponse)
@@ -126,10 +129,10 @@ func (d *Desk) complete(ctx context.Context, request, answer any) (err error) {
 			largest := slices.SortedFunc(slices.Values(news.Events), func(a, b *api.Event) int {
 				return int(b.GetTally().GetReported()) - int(a.GetTally().GetReported())
 			})
-			_, err = d.addEffects(ctx, largest, nil)
+			_, err = d.AddEffects(ctx, largest, nil)
 		}
 	}
-	a.headlines = headlines
-	a.annotate(answer)
+	a.Headlines = headlines
+	a.Annotate(answer)
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/alert/maintenance"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/watched"
 )
@@ -16,10 +17,10 @@ func (l *looking) unwatched(e *api.Event, vps []string) (bool, error) {
 		return false, nil
 	}
 	lapses, err := remember(l, question{topic: lapsesOfProbers}, describeEvery, func() (map[route.VP][]watched.Lapse, error) {
-		return l.host.Lapses(l.ctx, nil, l.now.Add(-catchUp-digest.ShortLapse))
+		return l.Host.Lapses(l.ctx, nil, l.now.Add(-maintenance.CatchUp-digest.ShortLapse))
 	})
 	long := func(x watched.Lapse) bool {
-		return !x.Own && x.To.Sub(x.From) > digest.ShortLapse && l.now.Sub(x.To) < catchUp
+		return !x.Own && x.To.Sub(x.From) > digest.ShortLapse && l.now.Sub(x.To) < maintenance.CatchUp
 	}
 	return !slices.ContainsFunc(vps, func(vp string) bool { return !slices.ContainsFunc(lapses[route.VP(vp)], long) }), err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/maintenance"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/watched"
 )
@@ -23,7 +24,7 @@ func TestAFailureIsNotSaidToGoOnBeforeItIsWatchedAgain(t *testing.T) {
 		if s.expect("opened"); mended {
 			s.undo(1, 0)
 		}
-		s.run(catchUp + describeEvery)
+		s.run(maintenance.CatchUp + describeEvery)
 		if summary := s.expect("opened closed")[1].GetSummary(); !strings.Contains(summary, closing) {
 			t.Errorf("the closing says: %s", summary)
 		}

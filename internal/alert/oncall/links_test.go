@@ -8,11 +8,14 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/delay"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/inventory"
 	"changewatch.dev/changewatch/internal/quality"
 	"changewatch.dev/changewatch/internal/route"
 )
 
-func hopAt(text string) route.Addr { return addrOf(&api.Suspect{Address: text}) }
+func hopAt(text string) route.Addr { return inventory.AddrOf(&api.Suspect{Address: text}) }
 
 func TestALinkWithASilentFarEndHasOnlyItsOwnPaths(t *testing.T) {
 	s := newScene(t)
@@ -33,41 +36,41 @@ func TestALinkIsOneInBothIPVersions(t *testing.T) {
 	if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {
 		t.Fatal(err)
 	}
-	notes := s.watcher.annotator()
-	if hops, err := s.watcher.hopsOfWork(t.Context(), notes.inventory, &api.GetImpactRequest{Hop: "192.0.2.26"}); len(hops) != 4 {
+	notes := routers{Annotator: s.watcher.Annotator()}
+	if hops, err := s.watcher.HopsOfWork(t.Context(), notes.Inventory, &api.GetImpactRequest{Hop: "192.0.2.26"}); len(hops) != 4 {
 		t.Errorf("work on it is at %v: %v", hops, err)
 	}
 	all := []*quality.Degradation{{}, {}}
 	all[0].Figures.Link.Hop, all[1].Figures.Link.Hop = hopAt("192.0.2.26"), hopAt("2001:db8::3")
-	first := []alert.DegradationSight{{Degradation: &api.Degradation{Id: idOf(all[0]), Rules: []string{"slow"}, Latest: &api.Quality{Hop: "192.0.2.26"}}}}
+	first := []alert.DegradationSight{{Degradation: &api.Degradation{Id: delay.IDOf(all[0]), Rules: []string{"slow"}, Latest: &api.Quality{Hop: "192.0.2.26"}}}}
 	if rules := untoldOfLink([]string{"slow", "lossy"}, notes.degradedTwins(all[1], all), s.state(), first); fmt.Sprint(rules) != "[lossy]" {
 		t.Errorf("its IPv6 side alerts under %v", rules)
 	}
 }
 
 func TestQualityOfARouterOrPortIsThatOfItsOwnLinks(t *testing.T) {
-	notes := newBorder(t).watcher.annotator()
+	notes := newBorder(t).watcher.Annotator()
 	exchange := &quality.Figures{Link: quality.Link{Hop: hopAt("192.0.2.140")}, Near: hopAt("192.0.2.6")}
 	silent := &quality.Figures{Link: quality.Link{Hop: hopAt("192.0.2.6"), Onward: true}, Near: hopAt("192.0.2.6")}
 	for hop, want := range map[string]bool{"br": true, "br:core": false} {
-		if x, err := notes.excerptOf(&api.GetQualityRequest{Hop: hop}, 10_000); err != nil || x.has(exchange) != want || x.has(silent) != want {
-			t.Errorf("%s has the exchange's link: %v, and the silent one: %v; %v", hop, x.has(exchange), x.has(silent), err)
+		if x, err := delay.ExcerptOf(notes.Territory, &api.GetQualityRequest{Hop: hop}, 10_000); err != nil || x.Has(exchange) != want || x.Has(silent) != want {
+			t.Errorf("%s has the exchange's link: %v, and the silent one: %v; %v", hop, x.Has(exchange), x.Has(silent), err)
 		}
 	}
-	if _, err := notes.excerptOf(&api.GetQualityRequest{Hop: "br:ix"}, 10_000); err == nil {
+	if _, err := delay.ExcerptOf(notes.Territory, &api.GetQualityRequest{Hop: "br:ix"}, 10_000); err == nil {
 		t.Error("a port at an exchange is not refused")
 	}
 }
 
 func TestARouterIsNotGivenItsNeighboursSilentLink(t *testing.T) {
-	x, _ := newBorder(t).watcher.annotator().excerptOf(&api.GetQualityRequest{Hop: "core"}, 10_000)
-	if x.has(&quality.Figures{Link: quality.Link{Hop: hopAt("192.0.2.6"), Onward: true}}) {
+	x, _ := delay.ExcerptOf(newBorder(t).watcher.Annotator().Territory, &api.GetQualityRequest{Hop: "core"}, 10_000)
+	if x.Has(&quality.Figures{Link: quality.Link{Hop: hopAt("192.0.2.6"), Onward: true}}) {
 		t.Error("a link that leads on from br is shown as one of core's")
 	}
 }
 
 func TestALinkWithASilentFarEndAlertsOnce(t *testing.T) {
-	notes, state := newBorder(t).watcher.annotator(), &alert.State{}
+	notes, state := routers{Annotator: newBorder(t).watcher.Annotator()}, &alert.State{}
 	var all []*quality.Degradation
 	// Three ports lead into br, and one into core. The first link from silence is the slow one's other direction, and the second slows later.
 	for i, host := range []string{"6", "9", "17", "2", "21", "13"} {
@@ -80,7 +83,7 @@ func TestALinkWithASilentFarEndAlertsOnce(t *testing.T) {
 	var sights []alert.DegradationSight
 	var told []string
 	for _, d := range all {
-		sight := alert.DegradationSight{Degradation: notes.degradation(d)}
+		sight := alert.DegradationSight{Degradation: delay.Degradation(notes.Annotator, d)}
 		sight.Rules = untoldOfLink([]string{"slow"}, append(notes.degradedTwins(d, all), notes.degradedReturns(d, all)...), state, sights)
 		if sights = append(sights, sight); len(sight.Rules) > 0 {
 			told = append(told, sight.GetLatest().GetHop())
@@ -92,11 +95,11 @@ func TestALinkWithASilentFarEndAlertsOnce(t *testing.T) {
 }
 
 func TestARuleOnANeighbourKnowsBothSidesOfALink(t *testing.T) {
-	notes := newProvider(t).watcher.annotator()
+	notes := newProvider(t).watcher.Annotator()
 	for cause, want := range map[string]string{"LINK r70 p230": "[peer customer 4]", "LINK r6 p26": "[customer 4]", "LINK r2 p6": "[]", "ROUTER r100": "[3]"} {
 		var got []string
 		for _, neighbour := range []string{"peer", "customer", "3", "4"} {
-			if notes.concerns(alert.Rule{Neighbours: []string{neighbour}}, causeOf(cause)) {
+			if notes.Concerns(alert.Rule{Neighbours: []string{neighbour}}, causeOf(cause)) {
 				got = append(got, neighbour)
 			}
 		}
@@ -125,10 +128,10 @@ func TestALinkWithASilentFarEndAlertsOnceWithNoInventory(t *testing.T) {
 	for _, port := range []struct{ hop, next, began int }{{6, 20, 0}, {9, 20, 1}, {11, 21, 0}, {13, 20, 9}} {
 		way := s.way(1, port.hop, port.next, 99)
 		s.move("ams", 1, way, way)
-		hop := hopsOf(way).Hops[1]
+		hop := host.HopsOf(way).Hops[1]
 		all = append(all, &quality.Degradation{Began: quality.Minute(port.began), Figures: quality.Figures{Link: quality.Link{Hop: hop, Onward: true}, Near: hop}})
 	}
-	notes := s.watcher.annotator()
+	notes := routers{Annotator: s.watcher.Annotator()}
 	var err error
 	if notes.successors, err = notes.successorsOf(t.Context(), s, all); err != nil {
 		t.Fatal(err)

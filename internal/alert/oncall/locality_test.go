@@ -10,6 +10,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/hearsay"
 	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -56,7 +57,7 @@ func causeOf(text string) *api.Cause {
 }
 
 func TestAnEventSaysWhetherItIsOurs(t *testing.T) {
-	notes := newProvider(t).watcher.annotator()
+	notes := newProvider(t).watcher.Annotator()
 	for cause, want := range map[string]string{
 		"LINK r2 p6 >65":        "inside our network",
 		"LINK r2 p40 >41":       "inside our network",
@@ -84,7 +85,7 @@ func TestAnEventSaysWhetherItIsOurs(t *testing.T) {
 		"UNSPECIFIED":           "not known whether it is ours",
 	} {
 		e := &api.Event{Cause: causeOf(cause)}
-		if notes.events(e); show.Whose(e.GetLocality()) != want {
+		if notes.Events(e); show.Whose(e.GetLocality()) != want {
 			t.Errorf("%s: got %q, want %q", cause, show.Whose(e.GetLocality()), want)
 		}
 	}
@@ -109,24 +110,24 @@ func TestAnEventKeepsWhatRoutersSaidAtItsPlaceAndTime(t *testing.T) {
 	hop := func(n int) route.Addr { return route.AddrOf(netip.AddrFrom4([4]byte{192, 0, 2, byte(n)})) }
 	say := func(text string, about int) {
 		m := heard.Message{At: route.TimeOf(time.Now()), From: hop(6), Text: text, About: []route.Addr{hop(about)}}
-		if err := cmp.Or(s.watcher.Hear(t.Context(), []heard.Message{m, m}), (&clerk{Desk: s.watcher.Desk}).step(t.Context())); err != nil {
+		if err := cmp.Or(s.watcher.Hear(t.Context(), []heard.Message{m, m}), s.watcher.Clerk.Step(t.Context())); err != nil {
 			t.Fatal(err)
 		}
-		s.skip(leadIn / 4)
+		s.skip(hearsay.LeadIn / 4)
 	}
 	say("long before", 9)
-	s.skip(leadIn)
+	s.skip(hearsay.LeadIn)
 	say("our port is down", 9)
 	say("another port is down", 17)
 	s.catalog.Do(&catalog.Entry{Now: s.now, Events: []*event.Event{{
 		ID: 1, Round: 1, Status: event.Open, Began: s.now, Opened: s.now, Cause: event.Cause{Kind: event.LinkCause, Ends: []route.Addr{hop(6), hop(10)}, Sure: true},
 	}}})
 	say("the session is down", 10)
-	s.skip(heardLife)
+	s.skip(hearsay.HeardLife)
 	say("the core link is down", 6)
 
 	e := &api.Event{Id: 1, Round: 1}
-	err := s.watcher.addMessages(s.watcher.annotator().territory, e)
+	err := hearsay.AddTo(s.watcher.Client, s.watcher.Annotator().Territory, e)
 	var got []string
 	for _, m := range e.GetRouterMessages() {
 		got = append(got, m.GetRouter()+": "+m.GetText())
@@ -134,7 +135,7 @@ func TestAnEventKeepsWhatRoutersSaidAtItsPlaceAndTime(t *testing.T) {
 	if want := "br: our port is down; br: the session is down"; strings.Join(got, "; ") != want {
 		t.Errorf("got %q, want %q: %v", got, want, err)
 	}
-	if waiting := maps.Collect(s.catalog.Settings(heardKeys)); len(waiting) != 1 {
+	if waiting := maps.Collect(s.catalog.Settings(hearsay.HeardKeys)); len(waiting) != 1 {
 		t.Errorf("%d batches are kept, and only the last is recent", len(waiting))
 	}
 }

@@ -10,6 +10,9 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/recovery"
+	"changewatch.dev/changewatch/internal/alert/summons"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -62,7 +65,7 @@ func (l *looking) witnessesAway(e *api.Event, rule alert.Rule, w alert.Witnesses
 			p := &api.Path{VantagePoint: string(x.VP), Destination: x.Dest.String()}
 			paths, usual[p] = append(paths, p), x.Usual
 		}
-		err := l.eachAsItIs(l.ctx, paths, func(p, now *api.Path) {
+		err := l.EachAsItIs(l.ctx, paths, func(p, now *api.Path) {
 			if excluded(now) {
 				asked--
 			} else if !getsAsFar(e, usual[p], now) {
@@ -72,7 +75,7 @@ func (l *looking) witnessesAway(e *api.Event, rule alert.Rule, w alert.Witnesses
 		if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // their vantage point may be gone
 			return false, err
 		}
-		l.summons.call(fmt.Sprint("witnesses ", e.GetId(), rule.Name), away, mostSummoned)
+		l.Summons.Call(fmt.Sprint("witnesses ", e.GetId(), rule.Name), away, summons.Most)
 		// Their weights are not kept, and in doubt the alert holds.
 		x := alert.Extent{Tracked: tracked, Paths: math.MaxUint32, UnreachableWeight: math.Inf(1)}
 		x.Unreachable = uint32(math.Ceil(float64(w.Of) * float64(len(away)) / float64(max(asked, 1))))
@@ -84,26 +87,26 @@ func (l *looking) witnessesAway(e *api.Event, rule alert.Rule, w alert.Witnesses
 func excluded(now *api.Path) bool { return now.GetStaleness() == api.Staleness_STALENESS_EXCLUDED }
 
 func getsAsFar(e *api.Event, usual route.Route, now *api.Path) bool {
-	return wire.Time(now.GetRoute().GetMeasuredAt()) > wire.Time(e.GetBeganAt()) && route.ReachOf(usual, hopsOf(now.GetRoute())) == route.AsFar
+	return wire.Time(now.GetRoute().GetMeasuredAt()) > wire.Time(e.GetBeganAt()) && route.ReachOf(usual, host.HopsOf(now.GetRoute())) == route.AsFar
 }
 
 func (l *looking) exampleAway(e *api.Event) (bool, error) {
 	age := l.now.Sub(wire.Time(e.GetBeganAt()))
 	return remember(l, about(e, lostPathsAway, ""), describeEvery, func() (away bool, err error) {
-		res, err := l.host.GetEvent(l.ctx, &api.GetEventRequest{Id: e.GetId()})
+		res, err := l.Host.GetEvent(l.ctx, &api.GetEventRequest{Id: e.GetId()})
 		if err != nil {
 			return false, err
 		}
 		example := res.GetExample()
-		usual := hopsOf(example.GetPrevious())
+		usual := host.HopsOf(example.GetPrevious())
 		// A detour may be for good, and says nothing of the others' reach once it is the normal route.
-		mustReturn := route.ReachOf(usual, hopsOf(example.GetRoute())) == route.AsFar && undoneAt(e) == 0 && age < event.HomeKeptFor
+		mustReturn := route.ReachOf(usual, host.HopsOf(example.GetRoute())) == route.AsFar && recovery.UndoneAt(e) == 0 && age < event.HomeKeptFor
 		paths := []*api.Path{{VantagePoint: example.GetVantagePoint(), Destination: example.GetDestination()}}
-		err = l.eachAsItIs(l.ctx, paths, func(_, now *api.Path) {
-			away = !excluded(now) && (!getsAsFar(e, usual, now) || mustReturn && len(route.Diff(usual, hopsOf(now.GetRoute()))) > 0)
+		err = l.EachAsItIs(l.ctx, paths, func(_, now *api.Path) {
+			away = !excluded(now) && (!getsAsFar(e, usual, now) || mustReturn && len(route.Diff(usual, host.HopsOf(now.GetRoute()))) > 0)
 		})
 		if away {
-			l.summons.call(fmt.Sprint("example ", e.GetId()), paths, 1)
+			l.Summons.Call(fmt.Sprint("example ", e.GetId()), paths, 1)
 		}
 		if connect.CodeOf(err) == connect.CodeNotFound { // its vantage point is gone
 			return false, nil

@@ -42,7 +42,7 @@ func TestAnAlertWithoutWitnessesWhosePathsAreLostWaitsForTheEventsExample(t *tes
 	s.refuse("ams", 10)
 	s.run(alert.DefaultWait)
 	example := s.paths[0]
-	s.paths, s.watcher.host, s.upgrading = nil, emptied{s, s.paths}, false
+	s.paths, s.watcher.Host, s.upgrading = nil, emptied{s, s.paths}, false
 	s.run(time.Minute)
 	s.end(api.EventStatus_EVENT_STATUS_SETTLED)
 	fading := s.way(2)
@@ -88,7 +88,7 @@ func lostOutage(t *testing.T) (*scene, []*api.Path) {
 	s.refuse("ams", 30)
 	s.run(alert.DefaultWait)
 	tracked := s.paths
-	s.paths, s.watcher.host = nil, emptied{s, tracked}
+	s.paths, s.watcher.Host = nil, emptied{s, tracked}
 	s.run(time.Minute)
 	s.end(api.EventStatus_EVENT_STATUS_SETTLED)
 	return s, tracked

@@ -1,94 +1,37 @@
-// Package oncall is the part of a server that works for the operator on call: it describes events, keeps the
-// inventory and the maintenance windows and, on the catalog's leader, raises alerts and records events' progress.
+// Package oncall is the part of a server that works for the operator on call: it connects the packages
+// beside it and, on the catalog's leader, shows the state of alerts what the network is doing.
 //
 // It reads events through the public API, and keeps all that it must remember in the catalog's settings.
 package oncall
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"connectrpc.com/connect"
-
-	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/delay"
+	"changewatch.dev/changewatch/internal/alert/hearsay"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/impact"
+	"changewatch.dev/changewatch/internal/alert/inventory"
+	"changewatch.dev/changewatch/internal/alert/maintenance"
 	"changewatch.dev/changewatch/internal/alert/notify"
-	"changewatch.dev/changewatch/internal/quality"
-	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/route/border"
+	"changewatch.dev/changewatch/internal/alert/summons"
 	"changewatch.dev/changewatch/internal/store/catalog"
-	"changewatch.dev/changewatch/internal/store/watched"
 )
-
-const (
-	// tick is how often the leader looks for work.
-	tick = time.Second
-	// longestRest bounds the wait after a failure.
-	longestRest = 30 * time.Second
-	// complainEvery bounds the log lines about one kind of failure.
-	complainEvery = time.Minute
-)
-
-// Paths lists and counts them.
-type Paths interface {
-	ListPaths(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)
-	CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPathsResponse, error)
-}
-
-// Host is the server that a Desk works in.
-type Host interface {
-	ListEvents(context.Context, *api.ListEventsRequest) (*api.ListEventsResponse, error)
-	GetEvent(context.Context, *api.GetEventRequest) (*api.GetEventResponse, error)
-	Paths
-	// Among has only the paths that are chosen by their own lapses, and cross a region. Either may be nil. It must wait for an upgrade's end.
-	Among(*watched.Own, *border.Region) Paths
-	// ListCutShort lists only those of an event's paths that were traced as cut off. It must wait for an upgrade's end.
-	ListCutShort(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)
-	GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error)
-	Trace(context.Context, *api.TraceRequest) (*api.GetRouteResponse, error)
-
-	// Trails returns the traces that paths had between two times, of which the second may be zero. It has none while an upgrade rolls.
-	Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error)
-	// Lapses returns the times since some moment in which the vantage points of some paths measured nothing, and then the paths' own lapses.
-	Lapses(ctx context.Context, of *api.PathFilter, since route.Time) (map[route.VP][]watched.Lapse, error)
-	Crossing(context.Context, border.Place, func(*api.Cause) bool, *api.GetImpactRequest) (*api.GetImpactResponse, error)
-	// Silent returns the shards that cannot be read now, and Without a Host whose answers lack their paths.
-	Silent(context.Context) []int
-	Without(shards []int) Host
-	ShardOf(route.VP) int
-	// Probing returns the vantage points that should be.
-	Probing(context.Context) ([]*api.VantagePoint, error)
-
-	// Upgrading reports whether the cluster has yet to reach its second version.
-	Upgrading() bool
-	LeadsCatalog() bool
-	// ReadCatalog reads the catalog once it is up to date, and returns when that was.
-	ReadCatalog(context.Context, func(*catalog.State)) (route.Time, error)
-	// Commit may apply an entry twice, or fail although it was applied.
-	Commit(context.Context, *catalog.Entry) (*catalog.Outcome, error)
-}
 
 // Desk has the methods of the public API that oncall.proto describes. It is safe for concurrent use.
 type Desk struct {
-	host Host
-	// peek reads the catalog as this server has it, without waiting.
-	peek  func(func(*catalog.State))
-	log   *slog.Logger
-	setup atomic.Pointer[setup]
-
-	inventory decoded[inventory]
-	networks  decoded[networks]
-	alerts    decoded[*alert.State]
-	quality   decoded[quality.State]
-	effects   effects
-	harms     harms
-	summons   *summons
-	// resumes has when each webhook has asked to be sent anything again, in case that cannot be stored. One courier at a time uses each.
-	resumes sync.Map
+	*host.Client
+	*inventory.Book
+	*impact.Assessor
+	*delay.Meter
+	*hearsay.Clerk
+	*maintenance.Keeper
+	dispatcher *notify.Dispatcher
+	setup      atomic.Pointer[setup]
 }
 
 // setup is one configuration, with its secrets read.
@@ -100,11 +43,16 @@ type setup struct {
 }
 
 // New returns a Desk with the default alert rules and no receivers.
-func New(host Host, peek func(func(*catalog.State)), log *slog.Logger) *Desk {
-	d := &Desk{host: host, peek: peek, log: log, summons: &summons{}}
+func New(server host.Host, peek func(func(*catalog.State)), log *slog.Logger) *Desk {
+	c := &host.Client{Host: server, Peek: peek, Log: log}
+	b := &inventory.Book{Client: c}
+	d := &Desk{Client: c, Book: b, Assessor: &impact.Assessor{Book: b}, Meter: &delay.Meter{Book: b}, Clerk: &hearsay.Clerk{Book: b}, dispatcher: &notify.Dispatcher{Client: c}}
+	d.Keeper = &maintenance.Keeper{Book: b, Summons: &summons.Lists{}, Config: d.config}
 	d.setup.Store(&setup{replaced: make(chan struct{})})
 	return d
 }
+
+func (d *Desk) config() alert.Config { return d.setup.Load().Config }
 
 // SetAlerts puts a configuration in force. If it is wrong, the one before stays.
 func (d *Desk) SetAlerts(cfg alert.Config) error {
@@ -119,16 +67,18 @@ func (d *Desk) SetAlerts(cfg alert.Config) error {
 func (d *Desk) Attend(ctx context.Context) {
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
-	jobs.Go(func() { d.repeat(ctx, "judging events for alerts", (&watcher{Desk: d}).step) })
-	jobs.Go(func() { d.repeat(ctx, "recording the progress of events", (&recorder{Desk: d}).step) })
-	jobs.Go(func() { d.repeat(ctx, "counting the paths that maintenance left behind", (&reckoner{Desk: d}).step) })
-	jobs.Go(func() { d.repeat(ctx, "filing what routers have said", (&clerk{Desk: d}).step) })
-	jobs.Go(func() { d.repeat(ctx, "judging delay and loss for alerts", (&crier{Desk: d}).step) })
-	jobs.Go(func() { d.repeat(ctx, "finding the paths to trace after an undo", (&inquirer{Desk: d}).step) })
+	jobs.Go(func() { d.Repeat(ctx, "judging events for alerts", (&watcher{Desk: d}).step) })
+	jobs.Go(func() { d.Repeat(ctx, "recording the progress of events", (&impact.Recorder{Client: d.Client}).Step) })
+	jobs.Go(func() { d.Repeat(ctx, "counting the paths that maintenance left behind", d.Keeper.Step) })
+	jobs.Go(func() { d.Repeat(ctx, "filing what routers have said", d.Clerk.Step) })
 	jobs.Go(func() {
-		d.repeat(ctx, "tracing paths after an undo", func(ctx context.Context) error {
-			for _, vp := range d.summons.unserved() {
-				jobs.Go(func() { d.serve(ctx, vp) })
+		d.Repeat(ctx, "judging delay and loss for alerts", (&crier{Meter: d.Meter, config: d.config}).step)
+	})
+	jobs.Go(func() { d.Repeat(ctx, "finding the paths to trace after an undo", (&inquirer{Desk: d}).step) })
+	jobs.Go(func() {
+		d.Repeat(ctx, "tracing paths after an undo", func(ctx context.Context) error {
+			for _, vp := range d.Summons.Unserved() {
+				jobs.Go(func() { d.Summons.Serve(ctx, d.Host, vp) })
 			}
 			return nil
 		})
@@ -138,41 +88,20 @@ func (d *Desk) Attend(ctx context.Context) {
 	}
 }
 
-// repeat runs a step at each tick while this server leads. A slow step rests for longer, and so does one that fails.
-func (d *Desk) repeat(ctx context.Context, doing string, step func(context.Context) error) {
-	var complained time.Time
-	for rest := tick; ; {
+// Gauge stores each minute's delay and loss whenever this server leads the catalog, until ctx ends.
+func (d *Desk) Gauge(ctx context.Context, meters delay.Meters) {
+	d.Repeat(ctx, "adding up delay and loss", func(ctx context.Context) error { return d.Store(ctx, meters) })
+}
+
+// deliver serves the receivers of one configuration until it is replaced.
+func (d *Desk) deliver(ctx context.Context, cfg *setup) {
+	ctx, stop := context.WithCancel(ctx)
+	go func() {
+		defer stop()
 		select {
 		case <-ctx.Done():
-			return
-		case <-time.After(rest):
+		case <-cfg.replaced:
 		}
-		if !d.host.LeadsCatalog() {
-			rest = tick
-			continue
-		}
-		began := time.Now()
-		err := step(ctx)
-		if err == nil {
-			rest = min(max(tick, 2*time.Since(began)), 5*tick)
-			continue
-		}
-		if connect.CodeOf(err) != connect.CodeUnavailable { // an election passes sooner than other trouble
-			rest = min(2*rest, longestRest)
-		}
-		if ctx.Err() == nil {
-			d.complain(&complained, doing, err)
-		}
-	}
-}
-
-func (d *Desk) complain(last *time.Time, doing string, err error) {
-	if time.Since(*last) > complainEvery {
-		*last = time.Now()
-		d.log.Warn(doing+" failed, and will be tried again", "cause", err)
-	}
-}
-
-func refuse(code connect.Code, format string, args ...any) error {
-	return connect.NewError(code, fmt.Errorf(format, args...))
+	}()
+	d.dispatcher.Deliver(ctx, cfg.Config, cfg.receivers)
 }

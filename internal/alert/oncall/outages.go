@@ -8,6 +8,9 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/impact"
+	"changewatch.dev/changewatch/internal/alert/recovery"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
@@ -31,20 +34,20 @@ func (l *looking) harm(rule alert.Rule, e *api.Event, x alert.Extent) (harm, err
 	q := about(e, harmToPaths, rule.Name)
 	q.told = fmt.Sprint(pages, settled)
 	return remember(l, q, describeEvery, func() (h harm, err error) {
-		sample, paths, err := l.sample(l.ctx, e, rule.Filter())
+		sample, paths, err := l.Sample(l.ctx, e, rule.Filter())
 		if err != nil {
 			return h, err
 		}
 		var weights *catalog.Weights
-		l.peek(func(c *catalog.State) { weights = c.Weights() })
+		l.Peek(func(c *catalog.State) { weights = c.Weights() })
 		measure := func(s digest.Sample) alert.Extent {
 			x.Unreachable, x.UnreachableWeight = s.Impact(x.Paths).GetUnreachable(), x.Weight*s.UnreachableShare(x.Paths, weights.Of)
 			return x
 		}
 		if e.GetClosedAt() == nil {
-			l.summons.call(fmt.Sprint("rule ", rule.Name, " event ", e.GetId()), pick(paths, sample.WantsTrace), leastWitnesses)
+			l.Summons.Call(fmt.Sprint("rule ", rule.Name, " event ", e.GetId()), pick(paths, sample.WantsTrace), recovery.LeastWitnesses)
 			most, healed := sample.AtMost()
-			healed = healed || oneIn(e, sampleSize) > 1 // a few that have found a detour are in no sample
+			healed = healed || impact.OneIn(e, host.SampleSize) > 1 // a few that have found a detour are in no sample
 			h.calm = rule.MinUnreachable > 0 && healed && !rule.Matches(measure(most))
 		}
 		h.breaks = l.breaksOf(sample, x.Paths)
@@ -80,18 +83,18 @@ func (l *looking) pagedBy(pages []alert.Page, e *api.Event, rule alert.Rule, pat
 		alert.Page
 		route *api.Route
 	}
-	mentions := map[place][]mention{}
-	for _, page := range pages[max(len(pages)-mostLaterRounds, 0):] {
+	mentions := map[host.Place][]mention{}
+	for _, page := range pages[max(len(pages)-impact.MostLaterRounds, 0):] {
 		req := &api.ListPathsRequest{EventId: page.Event, Round: page.Round, Filter: rule.Filter(), Routes: page.Overlaps}
-		err := l.eachAlsoIn(l.ctx, req, paths, func(p *api.Path) {
-			mentions[placeOf(p)] = append(mentions[placeOf(p)], mention{page, p.GetNewRoute()})
+		err := l.EachAlsoIn(l.ctx, req, paths, func(p *api.Path) {
+			mentions[host.PlaceOf(p)] = append(mentions[host.PlaceOf(p)], mention{page, p.GetNewRoute()})
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
 	return func(p *api.Path, o digest.Outage) bool {
-		return slices.ContainsFunc(mentions[placeOf(p)], func(m mention) bool {
+		return slices.ContainsFunc(mentions[host.PlaceOf(p)], func(m mention) bool {
 			goesOn := m.Event < e.GetId() && (o.Inherited || m.Overlaps && sameBreak(m.route, p.GetNewRoute()))
 			cameFirst := rule.MinUnreachable > 0 && m.From > o.Earliest && (o.To == 0 || m.Began < o.To)
 			return (goesOn || cameFirst) && (m.To == 0 || !o.Outlasts(m.To))
@@ -107,7 +110,7 @@ func (l *looking) noteCalm(rule alert.Rule, e *api.Event) {
 
 // breaksOf takes a private address for another router at each vantage point, unless the inventory lists it.
 func (d *Desk) breaksOf(sample digest.Sample, paths uint32) alert.Breaks {
-	breaks, inv := alert.Breaks{}, d.annotator().inventory
+	breaks, inv := alert.Breaks{}, d.Annotator().Inventory
 	sample.EachBreak(paths, func(vp route.VP, after, lost route.Addr, refused bool, n float64) {
 		name := func(hop route.Addr) string {
 			switch {
@@ -138,7 +141,7 @@ func (l *looking) noteOutage(rule alert.Rule, e *api.Event, h harm) (err error) 
 			continue
 		}
 		s.Crossing[at.After], err = remember(l, question{topic: pathsThroughHop, told: at.After}, recountEvery, func() (uint32, error) {
-			res, err := l.host.CountPaths(l.ctx, &api.ListPathsRequest{Through: at.After})
+			res, err := l.Host.CountPaths(l.ctx, &api.ListPathsRequest{Through: at.After})
 			return res.GetPaths(), err
 		})
 		if err != nil {

@@ -49,13 +49,13 @@ func (s sifting) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api
 func TestPathsThroughAPortAreThoseAtEitherEndOfItsLink(t *testing.T) {
 	s := newBorder(t)
 	s.blame("6", "10")
-	s.watcher.host = sifting{s}
+	s.watcher.Host = sifting{s}
 	for name, want := range map[string]string{
 		"br:peer": "9,10", "core:br": "5,6", "br core": "6,5", "core": "2,5", "br:spare": "25,26",
 		"br:odd": "refused", "br:idle": "refused", "br:ix": "refused",
 	} {
 		req := &api.ListPathsRequest{Through: name}
-		if err := s.watcher.resolve(t.Context(), req); err != nil {
+		if err := s.watcher.Resolve(t.Context(), req); err != nil {
 			req.Through = "refused"
 		}
 		if got := strings.ReplaceAll(req.GetThrough(), "192.0.2.", ""); got != want {
@@ -90,7 +90,7 @@ func TestACauseNamesNoHealthyPort(t *testing.T) {
 	} {
 		s := newBorder(t)
 		s.blame("6", far)
-		if s.watcher.annotator().events(s.event); show.Where(s.event) != want {
+		if s.watcher.Annotator().Events(s.event); show.Where(s.event) != want {
 			t.Errorf("got %q, want %q", show.Where(s.event), want)
 		}
 		if s.event.Cause.Sure = false; show.Where(s.event) != "perhaps "+want {

@@ -34,7 +34,7 @@ func newGauged(t *testing.T, rules ...alert.Rule) *gauged {
 	if err := g.catalog.Load(g.rows); err != nil {
 		t.Fatal(err)
 	}
-	g.watcher.host, g.now = g, g.now.Add(10*time.Second)
+	g.watcher.Host, g.now = g, g.now.Add(10*time.Second)
 	return g
 }
 
@@ -66,10 +66,10 @@ func (g *gauged) minutes(n int) *gauged {
 	g.t.Helper()
 	for i := range 2 * n {
 		g.now = g.now.Add(time.Duration(1-i%2) * time.Minute)
-		if err := g.watcher.gauge(g.t.Context(), g); err != nil {
+		if err := g.watcher.Store(g.t.Context(), g); err != nil {
 			g.t.Fatal(err)
 		}
-		if err := (&crier{Desk: g.watcher.Desk}).step(g.t.Context()); err != nil {
+		if err := (&crier{Meter: g.watcher.Meter, config: g.watcher.config}).step(g.t.Context()); err != nil {
 			g.t.Fatal(err)
 		}
 	}
@@ -131,7 +131,7 @@ func TestRulesAndWindowsChooseAmongDegradations(t *testing.T) {
 		alert.Rule{Name: "events", MinPaths: 1}, alert.Rule{Name: "slower", MinDelay: 120 * time.Millisecond},
 		alert.Rule{Name: "both", MinDelay: time.Millisecond, MinLoss: 1}, alert.Rule{Name: "larger", MinDelay: time.Millisecond, MinPaths: 151},
 		alert.Rule{Name: "this", MinDelay: 118 * time.Millisecond, MinPercent: 100})
-	_, err := g.watcher.changeAlerts(t.Context(), func(now route.Time, s *alert.State) error {
+	_, err := g.watcher.ChangeAlerts(t.Context(), func(now route.Time, s *alert.State) error {
 		return s.SetWindow(now, &api.SetWindowRequest{Window: &api.Window{Name: "work", Hops: []string{"192.0.2.4/30"}}, Length: durationpb.New(150 * time.Second)})
 	})
 	if g.slow = true; err != nil {
@@ -146,7 +146,7 @@ func TestRulesAndWindowsChooseAmongDegradations(t *testing.T) {
 func TestFiguresAreKeptForAWeek(t *testing.T) {
 	g := newGauged(t).minutes(1)
 	then := &api.GetQualityRequest{Until: wire.Stamp(g.now)}
-	g.now = g.now.Add(week - 2*time.Hour)
+	g.now = g.now.Add(7*24*time.Hour - 2*time.Hour)
 	g.minutes(100).shows(then, "7.0 ms")
 	g.minutes(100).shows(then, "No figures")
 }

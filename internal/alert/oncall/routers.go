@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/inventory"
 	"changewatch.dev/changewatch/internal/quality"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -12,8 +14,14 @@ import (
 // successors has, for some hops, those that come next on a sample of their routes.
 type successors map[route.Addr][]route.Addr
 
+// routers knows which hops are ports of one.
+type routers struct {
+	inventory.Annotator
+	successors successors
+}
+
 // successorsOf reads those of the degraded links that have a silent end, and began together with another.
-func (t territory) successorsOf(ctx context.Context, host Host, all []*quality.Degradation) (successors, error) {
+func (t routers) successorsOf(ctx context.Context, server host.Host, all []*quality.Degradation) (successors, error) {
 	const mostHops = 64
 	silent := slices.DeleteFunc(slices.Clone(all), func(d *quality.Degradation) bool {
 		return d.Ended != 0 || !d.Figures.Link.Onward && d.Figures.Near.Answers() || d.Figures.Link.Hop.Local()
@@ -24,13 +32,13 @@ func (t territory) successorsOf(ctx context.Context, host Host, all []*quality.D
 		if !slices.ContainsFunc(silent, func(o *quality.Degradation) bool { return o != d && t.mayShareRouter(d, o) }) {
 			continue
 		}
-		res, err := host.CountPaths(ctx, &api.ListPathsRequest{Through: hop.String()})
+		res, err := server.CountPaths(ctx, &api.ListPathsRequest{Through: hop.String()})
 		if err != nil {
 			return nil, err
 		}
-		req := &api.ListPathsRequest{Through: hop.String(), Routes: true, OneIn: res.GetPaths() / sampleSize}
-		err = eachListed(ctx, host.ListPaths, req, func(p *api.Path) {
-			hops := hopsOf(p.GetRoute()).Hops
+		req := &api.ListPathsRequest{Through: hop.String(), Routes: true, OneIn: res.GetPaths() / host.SampleSize}
+		err = host.EachListed(ctx, server.ListPaths, req, func(p *api.Path) {
+			hops := host.HopsOf(p.GetRoute()).Hops
 			if i := slices.Index(hops, hop) + 1; i > 0 && i < len(hops) && hops[i].Answers() && !slices.Contains(next[hop], hops[i]) {
 				next[hop] = append(next[hop], hops[i])
 			}
@@ -43,15 +51,15 @@ func (t territory) successorsOf(ctx context.Context, host Host, all []*quality.D
 }
 
 // oneRouter reports whether two degradations' hops are ports of one router. Where the inventory does not say, they are if both lead to the same hop.
-func (t territory) oneRouter(a, b *quality.Degradation) bool {
+func (t routers) oneRouter(a, b *quality.Degradation) bool {
 	x, y := a.Figures.Link.Hop, b.Figures.Link.Hop
 	shared := func(hop route.Addr) bool { return slices.Contains(t.successors[y], hop) }
-	return t.inventory.OneRouter(x, y) || t.mayShareRouter(a, b) && slices.ContainsFunc(t.successors[x], shared)
+	return t.Inventory.OneRouter(x, y) || t.mayShareRouter(a, b) && slices.ContainsFunc(t.successors[x], shared)
 }
 
 // mayShareRouter asks for a common beginning, since the many routers of an exchange lead to the same hops too.
-func (t territory) mayShareRouter(a, b *quality.Degradation) bool {
-	return beganTogether(a, b) && (!t.inventory.Listed(a.Figures.Link.Hop) || !t.inventory.Listed(b.Figures.Link.Hop))
+func (t routers) mayShareRouter(a, b *quality.Degradation) bool {
+	return beganTogether(a, b) && (!t.Inventory.Listed(a.Figures.Link.Hop) || !t.Inventory.Listed(b.Figures.Link.Hop))
 }
 
 func beganTogether(a, b *quality.Degradation) bool {

@@ -29,7 +29,7 @@ func (s sampled) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api
 
 func TestAFewDarkPathsInALargeEventPage(t *testing.T) {
 	s := newScene(t, cut)
-	s.watcher.host = sampled{s}
+	s.watcher.Host = sampled{s}
 	s.move("ams", 4000, s.way(homeWay...), s.way(detourWay...))
 	for i, p := range s.paths {
 		if p.Destination = fmt.Sprintf("240.0.%d.%d", i/200, i%200); i%400 == 1 {

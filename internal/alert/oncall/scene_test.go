@@ -15,6 +15,8 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/host/hosttest"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -29,7 +31,7 @@ type scene struct {
 
 // stage is what a scene shares with those that omit some of its shards.
 type stage struct {
-	Host
+	host.Host
 	t       *testing.T
 	catalog *catalog.State
 	now     route.Time
@@ -74,7 +76,7 @@ func (s *scene) Lapses(context.Context, *api.PathFilter, route.Time) (map[route.
 	return s.lapses, nil
 }
 
-func (s *scene) Without(shards []int) Host { return &scene{s.stage, shards} }
+func (s *scene) Without(shards []int) host.Host { return &scene{s.stage, shards} }
 
 func newScene(t *testing.T, rules ...alert.Rule) *scene {
 	s := &scene{stage: &stage{t: t, catalog: catalog.New(), now: 1_800_000_000_000}}
@@ -85,17 +87,7 @@ func newScene(t *testing.T, rules ...alert.Rule) *scene {
 	return s
 }
 
-// way is a route that was traced just now through hops of 192.0.2.0/24. It is refused unless the last is 99.
-func (s *scene) way(hops ...int) *api.Route {
-	r := &api.Route{Stop: api.Stop_STOP_UNREACHABLE, MeasuredAt: wire.Stamp(s.now)}
-	for _, hop := range hops {
-		r.Hops = append(r.Hops, fmt.Sprint("192.0.2.", hop))
-	}
-	if hops[len(hops)-1] == 99 {
-		r.Stop = api.Stop_STOP_REACHED
-	}
-	return r
-}
+func (s *scene) way(hops ...int) *api.Route { return hosttest.Way(s.now, hops...) }
 
 // move puts so many paths of a vantage point in the event, which it opens if need be.
 func (s *scene) move(vp string, paths int, from, to *api.Route) {
@@ -138,7 +130,7 @@ func (s *scene) skip(d time.Duration) {
 }
 
 func (s *scene) state() *alert.State {
-	state, _, err := s.watcher.readAlerts(s.t.Context())
+	state, _, err := s.watcher.ReadAlerts(s.t.Context())
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -185,7 +177,7 @@ func (s *scene) chosen(id uint64, f *api.PathFilter) (paths []*api.Path, err err
 		if slices.Contains(s.omitted, index) || f.GetVantagePoint() != "" && f.GetVantagePoint() != string(vp) {
 			continue
 		} else if slices.Contains(s.silent, index) {
-			return nil, refuse(connect.CodeUnavailable, "shard %d has no quorum", index)
+			return nil, host.Refuse(connect.CodeUnavailable, "shard %d has no quorum", index)
 		}
 		for _, p := range all {
 			if p.GetVantagePoint() == string(vp) {

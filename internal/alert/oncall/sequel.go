@@ -9,6 +9,8 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/recovery"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
@@ -74,30 +76,30 @@ func (d *Desk) untold(ctx context.Context, e *api.Event, earlier uint64, rule al
 
 // beyond measures an event without the paths that an earlier one cut off at the same place, and that were not seen to be back between.
 func (d *Desk) beyond(ctx context.Context, e *api.Event, earlier uint64, filter *api.PathFilter) (alert.Extent, error) {
-	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: earlier})
+	res, err := d.Host.GetEvent(ctx, &api.GetEventRequest{Id: earlier})
 	if err != nil {
 		return alert.Extent{}, err
 	}
-	rounds := slices.DeleteFunc(roundsOf(res.GetEvent()), func(r *api.Event) bool {
-		return undoneAt(r) == 0 || undoneAt(r) > wire.Time(e.GetOpenedAt())
+	rounds := slices.DeleteFunc(host.RoundsOf(res.GetEvent()), func(r *api.Event) bool {
+		return recovery.UndoneAt(r) == 0 || recovery.UndoneAt(r) > wire.Time(e.GetOpenedAt())
 	})
 	return d.unreachableOf(ctx, e, filter, func(paths []*api.Path, sample digest.Sample) error {
 		if len(rounds) == 0 {
 			return nil
 		}
-		round, index := rounds[len(rounds)-1], map[place]int{}
-		req := &api.ListPathsRequest{EventId: round.GetId(), Round: round.GetRound(), States: reported, Filter: filter, Routes: true}
-		for i, p := range paths[:min(len(paths), mostNamed)] {
+		round, index := rounds[len(rounds)-1], map[host.Place]int{}
+		req := &api.ListPathsRequest{EventId: round.GetId(), Round: round.GetRound(), States: host.Reported, Filter: filter, Routes: true}
+		for i, p := range paths[:min(len(paths), host.MostNamed)] {
 			if wire.TracedAt(p.GetOldRoute()) <= wire.Time(round.GetBeganAt()) {
 				req.Only = append(req.Only, &api.PathKey{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
-				index[placeOf(p)] = i
+				index[host.PlaceOf(p)] = i
 			}
 		}
 		if len(index) == 0 {
 			return nil
 		}
-		return d.eachPath(ctx, req, func(then *api.Path) {
-			if i, asked := index[placeOf(then)]; asked && sameBreak(then.GetNewRoute(), paths[i].GetNewRoute()) {
+		return d.EachPath(ctx, req, func(then *api.Path) {
+			if i, asked := index[host.PlaceOf(then)]; asked && sameBreak(then.GetNewRoute(), paths[i].GetNewRoute()) {
 				sample.Dismiss(i)
 			}
 		})
@@ -107,7 +109,7 @@ func (d *Desk) beyond(ctx context.Context, e *api.Event, earlier uint64, filter 
 // sameBreak reports whether two routes break off after one router, or in one loop. Most paths are not traced between
 // two failures, so this is all that tells a second from the rest of the first. If it is in doubt, the second pages.
 func sameBreak(first, second *api.Route) bool {
-	a, b := hopsOf(first), hopsOf(second)
+	a, b := host.HopsOf(first), host.HopsOf(second)
 	endsOn := func(r, other route.Route) bool { return len(r.Hops) == 0 || other.Crosses(r.At(len(r.Hops))) }
 	return a.Stop.Broken() && b.Stop.Broken() && endsOn(a, b) && endsOn(b, a)
 }

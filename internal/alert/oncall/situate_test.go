@@ -9,6 +9,8 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/inventory"
+	"changewatch.dev/changewatch/internal/alert/maintenance"
 	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -94,7 +96,7 @@ func TestAWindowOnAPrivateHopExcusesItsSlowLink(t *testing.T) {
 		state, link := s.state(), &api.Cause{Ends: []*api.Suspect{{Address: "10.0.0.2"}}}
 		state.FollowDegradations(alert.Config{}, s.now, s.now, []alert.DegradationSight{{
 			Degradation: &api.Degradation{Rules: []string{"slow"}, Latest: &api.Quality{Minute: wire.Stamp(s.now)}},
-			Site:        alert.Site{Places: s.watcher.annotator().placesOf(link), VantagePoints: []string{vp}},
+			Site:        alert.Site{Places: s.watcher.Annotator().PlacesOf(link), VantagePoints: []string{vp}},
 		}})
 		if len(state.Degraded) != want {
 			t.Errorf("at %s there are %d alerts", vp, len(state.Degraded))
@@ -192,17 +194,17 @@ func TestAWindowHidesNoFaultFurtherAlongTheStretchThatPathsLeft(t *testing.T) {
 func (s *scene) speakOf(hosts ...string) {
 	e := &event.Event{
 		ID: 1, Round: 1, Status: event.Open, Began: s.now, Opened: s.now,
-		Cause: event.Cause{Kind: event.LinkCause, Ends: []route.Addr{route.Silent, lastEnd(s.event.GetCause())}},
+		Cause: event.Cause{Kind: event.LinkCause, Ends: []route.Addr{route.Silent, maintenance.LastEnd(s.event.GetCause())}},
 	}
 	for _, suspect := range s.event.GetSuspects() {
-		e.Suspects = append(e.Suspects, addrOf(suspect))
+		e.Suspects = append(e.Suspects, inventory.AddrOf(suspect))
 	}
 	s.catalog.Do(&catalog.Entry{Events: []*event.Event{e}})
 	var said []heard.Message
 	for _, host := range hosts {
 		said = append(said, heard.Message{At: s.now, Text: "link down", About: []route.Addr{hopAt("192.0.2." + host)}})
 	}
-	if err := s.watcher.swapEach(s.t.Context(), (&clerk{Desk: s.watcher.Desk}).filings(said)); err != nil {
+	if err := s.watcher.SwapEach(s.t.Context(), s.watcher.Filings(said)); err != nil {
 		s.t.Fatal(err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/alert/notify"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -61,7 +62,7 @@ func (s twoEvents) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*a
 
 func secondHole(t *testing.T, router int, rules ...alert.Rule) *scene {
 	s := newScene(t, rules...)
-	s.watcher.host = twoEvents{scene: s}
+	s.watcher.Host = twoEvents{scene: s}
 	s.drop(2, 3)
 	s.run(time.Minute)
 	s.drop(router, 4)
@@ -103,7 +104,7 @@ func TestAnOutageThatSpreadsPagesForAFurtherRule(t *testing.T) {
 
 func TestAHoleBeforeAnEarlierOnePagesThoughItTakesThatOnesPathsToo(t *testing.T) {
 	s := newScene(t, cut)
-	s.watcher.host = twoEvents{scene: s}
+	s.watcher.Host = twoEvents{scene: s}
 	s.drop(2, 3)
 	s.run(time.Minute)
 	s.drop(2, 4)
@@ -117,7 +118,7 @@ func TestAHoleBeforeAnEarlierOnePagesThoughItTakesThatOnesPathsToo(t *testing.T)
 func TestBehindARouterThatStillPassesPathsOnlyTheSameLinksOutageIsOne(t *testing.T) {
 	for next, want := range map[int]string{3: "opened updated", 4: "opened opened"} {
 		s := newScene(t, cut)
-		s.watcher.host = twoEvents{s, 10}
+		s.watcher.Host = twoEvents{s, 10}
 		s.drop(2, 3)
 		s.run(time.Minute)
 		s.drop(2, next)
@@ -128,7 +129,7 @@ func TestBehindARouterThatStillPassesPathsOnlyTheSameLinksOutageIsOne(t *testing
 
 func TestACustomerWhoIsCutOffAgainPagesWhileTheRestOfTheOutageGoesOn(t *testing.T) {
 	s := newScene(t, cut, alert.Rule{Name: "own", VantagePoint: "ams", MinUnreachable: 5})
-	s.watcher.host = twoEvents{scene: s}
+	s.watcher.Host = twoEvents{scene: s}
 	s.drop(2, 3)
 	s.run(time.Minute)
 	s.drop(2, 4)
@@ -224,10 +225,10 @@ func TestAPartThatComesToItsRouterByAnotherPortDoesNotPage(t *testing.T) {
 	s := secondHole(t, 2, cut)
 	for _, p := range s.paths {
 		dest, _ := route.ParseAddr(p.GetDestination())
-		aside := hopsOf(s.way(7, 8))
+		aside := host.HopsOf(s.way(7, 8))
 		aside.Stop = route.Dark
 		s.trails = append(s.trails, route.Trail{VP: "ams", Dest: dest, Stays: []route.Stay{
-			{Route: hopsOf(p.GetNewRoute()), Times: []route.Time{s.now - 1}}, {Route: aside, Times: []route.Time{s.now}},
+			{Route: host.HopsOf(p.GetNewRoute()), Times: []route.Time{s.now - 1}}, {Route: aside, Times: []route.Time{s.now}},
 		}})
 	}
 	s.run(time.Minute)

@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/host"
 )
 
 // stepsRead bounds the events that are measured for one rule's sum. The largest go first.
@@ -122,7 +123,7 @@ func (l *looking) stepOf(rule alert.Rule, e *api.Event) (step alert.Step, err er
 		l.noteCalm(rule, e)
 	}
 	short, err := remember(l, about(e, anyCutShort, ""), describeEvery, func() (bool, error) {
-		res, err := l.host.ListCutShort(l.ctx, &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: reported, PageSize: 1})
+		res, err := l.Host.ListCutShort(l.ctx, &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, PageSize: 1})
 		return len(res.GetPaths()) > 0 || res.GetNextPageToken() != "", err
 	})
 	if err != nil || !short {

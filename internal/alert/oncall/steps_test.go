@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
@@ -51,7 +52,7 @@ func TestStepsHoldTheirAlertForAsLongAsTheirSumMatches(t *testing.T) {
 
 func TestAStepThatAWindowAllowsIsNotSummed(t *testing.T) {
 	s := newScene(t, fifteen)
-	s.watcher.host = twoEvents{scene: s}
+	s.watcher.Host = twoEvents{scene: s}
 	s.drop(2, 3)
 	s.run(time.Minute)
 	if err := s.plan(&api.Window{VantagePoints: []string{"ams"}, AllowUnreachable: true}); err != nil {
@@ -64,7 +65,7 @@ func TestAStepThatAWindowAllowsIsNotSummed(t *testing.T) {
 
 func TestStepsThatHaveAlertsOfTheirOwnPageOnceForTheirSum(t *testing.T) {
 	s := newScene(t, fifteen, alert.Rule{Name: "each", MinUnreachable: 5, Receivers: []string{"other"}})
-	s.watcher.host = twoEvents{s, 10}
+	s.watcher.Host = twoEvents{s, 10}
 	for next := range 2 {
 		s.drop(2, 3+next)
 		s.run(time.Minute)
@@ -78,9 +79,9 @@ func TestAnOutageThatShrinksIsSummedWithTheStepBesideIt(t *testing.T) {
 	s.run(time.Minute)
 	for i, p := range s.paths {
 		dest, _ := route.ParseAddr(p.GetDestination())
-		stays := []route.Stay{{Route: hopsOf(p.GetNewRoute()), Times: []route.Time{s.now.Add(-time.Minute), s.now}}}
+		stays := []route.Stay{{Route: host.HopsOf(p.GetNewRoute()), Times: []route.Time{s.now.Add(-time.Minute), s.now}}}
 		if i >= 10 {
-			stays = []route.Stay{{Route: stays[0].Route, Times: stays[0].Times[:1]}, {Route: hopsOf(p.GetOldRoute()), Times: []route.Time{s.now.Add(-20 * time.Second)}}}
+			stays = []route.Stay{{Route: stays[0].Route, Times: stays[0].Times[:1]}, {Route: host.HopsOf(p.GetOldRoute()), Times: []route.Time{s.now.Add(-20 * time.Second)}}}
 		}
 		s.trails = append(s.trails, route.Trail{VP: route.VP(p.GetVantagePoint()), Dest: dest, Stays: stays})
 	}
@@ -92,7 +93,7 @@ func TestAnOutageThatShrinksIsSummedWithTheStepBesideIt(t *testing.T) {
 
 func TestAnOutageThatIsRefusedInStepsTooSmallForARulePages(t *testing.T) {
 	s := newScene(t, fifteen)
-	s.watcher.host = twoEvents{scene: s}
+	s.watcher.Host = twoEvents{scene: s}
 	for range 2 {
 		s.drop(2, 3)
 		s.paths[0].NewRoute.Stop = api.Stop_STOP_UNREACHABLE // they share it

@@ -6,6 +6,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/recovery"
 )
 
 // undoUnseen has an event cut off paths that nobody traces, and end. That leaves their old routes current.
@@ -20,7 +21,7 @@ func (s *scene) undoUnseen(paths int) {
 
 // summoned takes up to so many of the paths that wait for a trace.
 func (s *scene) summoned(most int) (paths []*api.Path) {
-	dests, _ := s.watcher.summons.next("ams", most)
+	dests, _ := s.watcher.Summons.Next("ams", most)
 	for _, dest := range dests {
 		paths = append(paths, s.paths[slices.IndexFunc(s.paths, func(p *api.Path) bool { return p.GetDestination() == dest })])
 	}
@@ -42,7 +43,7 @@ func TestEnoughTracesAfterARepairSpeakForTheRest(t *testing.T) {
 		s := newScene(t, cut)
 		s.undoUnseen(200)
 		s.run(describeEvery)
-		traced := s.summoned(leastWitnesses)
+		traced := s.summoned(recovery.LeastWitnesses)
 		s.mend(traced)
 		for _, p := range traced[:dark] {
 			p.Route = s.way(2)

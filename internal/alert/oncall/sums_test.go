@@ -41,7 +41,7 @@ func (s threeEvents) ListPaths(ctx context.Context, req *api.ListPathsRequest) (
 
 func sceneOfSteps(t *testing.T, rules ...alert.Rule) *scene {
 	s := newScene(t, rules...)
-	s.watcher.host = threeEvents{twoEvents{s, 30}}
+	s.watcher.Host = threeEvents{twoEvents{s, 30}}
 	s.watcher.setup.Load().Hold = new(shortHold)
 	return s
 }

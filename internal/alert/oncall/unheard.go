@@ -6,6 +6,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
@@ -17,7 +18,7 @@ func (w *watcher) callRoll(l *looking) (alert.RollCall, error) {
 	if l.look.Upgrading {
 		return nil, nil
 	}
-	vps, err := remember(l, question{topic: callsOfProbers}, rollCallEvery, func() ([]*api.VantagePoint, error) { return l.host.Probing(l.ctx) })
+	vps, err := remember(l, question{topic: callsOfProbers}, rollCallEvery, func() ([]*api.VantagePoint, error) { return l.Host.Probing(l.ctx) })
 	if err != nil {
 		return nil, err
 	}
@@ -47,13 +48,13 @@ func (l *looking) mayBeCutOff(vp *api.VantagePoint) bool {
 	}
 	// If its routes cannot be read, it is in doubt, and pages unless it is named.
 	allowed, _ := remember(l, question{topic: shiftsOfPaths, told: vp.GetName()}, describeEvery, func() (bool, error) {
-		t, site := l.annotator().territory, alert.Site{VantagePoints: []string{vp.GetName()}, AtRouter: true}
-		site.Scopes = l.scopes(t.inventory)
+		t, site := l.Annotator().Territory, alert.Site{VantagePoints: []string{vp.GetName()}, AtRouter: true}
+		site.Scopes = l.scopes(t.Inventory)
 		req := &api.ListPathsRequest{Filter: &api.PathFilter{VantagePoint: vp.GetName()}, Routes: true, OneIn: vp.GetPaths() / shiftsRead}
-		err := l.eachPath(l.ctx, req, func(p *api.Path) {
+		err := l.EachPath(l.ctx, req, func(p *api.Path) {
 			var places []alert.Place
-			if hops := hopsOf(p.GetRoute()).Hops; len(hops) > 0 && hops[0].Answers() {
-				places = t.linkInto(route.Silent, hops[0])
+			if hops := host.HopsOf(p.GetRoute()).Hops; len(hops) > 0 && hops[0].Answers() {
+				places = t.LinkInto(route.Silent, hops[0])
 			}
 			site.Shifts = append(site.Shifts, places)
 		})
@@ -66,7 +67,7 @@ func (l *looking) mayBeCutOff(vp *api.VantagePoint) bool {
 func (l *looking) extraWeight() float64 {
 	extra, _ := remember(l, question{topic: weightOfPaths}, recountEvery, func() (sum float64, _ error) {
 		var weights *catalog.Weights
-		l.peek(func(c *catalog.State) { weights = c.Weights() })
+		l.Peek(func(c *catalog.State) { weights = c.Weights() })
 		for _, weight := range weights.Unusual() {
 			sum += max(weight-1, 0)
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -32,7 +31,7 @@ const (
 
 // ListAlerts returns the alerts that fire or have lately closed.
 func (d *Desk) ListAlerts(ctx context.Context, _ *api.ListAlertsRequest) (*api.ListAlertsResponse, error) {
-	state, now, err := d.readAlerts(ctx)
+	state, now, err := d.ReadAlerts(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -122,9 +121,9 @@ func (w *watcher) heed(silent []int) {
 		return
 	}
 	if w.silent, w.reading, w.asked = silent, w.Desk, nil; len(silent) > 0 {
-		w.reading = New(w.host.Without(silent), w.peek, w.log) // with caches of its own, which clients never see
-		w.reading.summons = w.summons
-		w.log.Warn("alerts are judged without the paths of some shards, until those answer", "shards", silent)
+		w.reading = New(w.Host.Without(silent), w.Peek, w.Log) // with caches of its own, which clients never see
+		w.reading.Summons = w.Summons
+		w.Log.Warn("alerts are judged without the paths of some shards, until those answer", "shards", silent)
 	}
 }
 
@@ -140,13 +139,13 @@ func (w *watcher) noteLapses(look *alert.Look) {
 }
 
 func (w *watcher) step(ctx context.Context) error {
-	silent := w.host.Silent(ctx)
-	state, now, err := w.readAlerts(ctx)
+	silent := w.Host.Silent(ctx)
+	state, now, err := w.ReadAlerts(ctx)
 	if err != nil {
 		return err
 	}
 	w.heed(silent)
-	look := &alert.Look{At: now, Merged: map[uint64]uint64{}, Silent: silent, Tracked: map[string]uint32{}, Upgrading: w.host.Upgrading()}
+	look := &alert.Look{At: now, Merged: map[uint64]uint64{}, Silent: silent, Tracked: map[string]uint32{}, Upgrading: w.Host.Upgrading()}
 	w.noteLapses(look)
 	l := &looking{
 		Desk: w.reading, known: w.asked, asked: map[question]answer{}, ctx: ctx, cfg: w.setup.Load(), state: state,
@@ -161,18 +160,18 @@ func (w *watcher) step(ctx context.Context) error {
 		}
 	}
 	if look.RollCall, err = w.callRoll(l); err != nil {
-		w.complain(&w.complained, "finding the vantage points that are not heard", err)
+		w.Complain(&w.complained, "finding the vantage points that are not heard", err)
 	}
 	for id, err := range l.unread {
 		delete(l.sights, id)
-		w.complain(&w.complained, fmt.Sprint("judging event ", id), err)
+		w.Complain(&w.complained, fmt.Sprint("judging event ", id), err)
 	}
 	look.Partial = len(silent)+len(l.unread) > 0
 	for _, id := range slices.Sorted(maps.Keys(l.sights)) {
 		look.Events = append(look.Events, l.sights[id])
 	}
 	var abandoned []*alert.Letter
-	ended, err := w.changeAlerts(ctx, func(_ route.Time, s *alert.State) error {
+	ended, err := w.ChangeAlerts(ctx, func(_ route.Time, s *alert.State) error {
 		abandoned = s.Advance(l.cfg.Config, look)
 		return nil
 	})
@@ -180,7 +179,7 @@ func (w *watcher) step(ctx context.Context) error {
 		w.looked = ended
 	}
 	for _, letter := range abandoned {
-		w.log.Error("giving up on a notice that was never accepted", "id", letter.Notice.Is.GetId(), "receivers", letter.To)
+		w.Log.Error("giving up on a notice that was never accepted", "id", letter.Notice.Is.GetId(), "receivers", letter.To)
 	}
 	return err
 }
@@ -251,14 +250,14 @@ func (l *looking) match(rule alert.Rule) error {
 	} else if tracked > 0 {
 		l.look.Tracked[rule.Name] = tracked
 	}
-	events, err := l.allEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.since), Filter: rule.Filter(), MinPaths: min(rule.Least(0), rule.LeastStep(tracked))})
+	events, err := l.AllEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.since), Filter: rule.Filter(), MinPaths: min(rule.Least(0), rule.LeastStep(tracked))})
 	if err != nil {
 		return err
 	}
-	whose := l.annotator().territory
+	whose := l.Annotator().Territory
 	var small []*api.Event
 	for _, e := range events {
-		if !l.cfg.Ripe(e, l.now.Std()) || !whose.concerns(rule, e.GetCause()) {
+		if !l.cfg.Ripe(e, l.now.Std()) || !whose.Concerns(rule, e.GetCause()) {
 			continue
 		}
 		x, err := l.extent(rule, e)
@@ -308,7 +307,7 @@ func (l *looking) count(rule alert.Rule, t topic) (uint32, error) {
 		return 0, nil
 	}
 	return remember(l, question{topic: t, rule: rule.Name}, recountEvery, func() (uint32, error) {
-		res, err := l.host.CountPaths(l.ctx, &api.ListPathsRequest{Filter: rule.Filter()})
+		res, err := l.Host.CountPaths(l.ctx, &api.ListPathsRequest{Filter: rule.Filter()})
 		return res.GetPaths(), err
 	})
 }
@@ -341,7 +340,7 @@ func (l *looking) weight(rule alert.Rule, e *api.Event) (float64, error) {
 		return 0, nil
 	}
 	return remember(l, about(e, weightOfPaths, rule.Name), describeEvery, func() (float64, error) {
-		res, err := l.host.GetEvent(l.ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound(), Filter: rule.Filter(), Top: 1})
+		res, err := l.Host.GetEvent(l.ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound(), Filter: rule.Filter(), Top: 1})
 		return res.GetWeight(), err
 	})
 }
@@ -353,7 +352,7 @@ func (l *looking) readFollowed() error {
 		if a.Closed != 0 || !a.HasEvent() {
 			continue
 		}
-		res, err := l.host.GetEvent(l.ctx, &api.GetEventRequest{Id: a.Event})
+		res, err := l.Host.GetEvent(l.ctx, &api.GetEventRequest{Id: a.Event})
 		if err := l.setAside(a.Event, err); err != nil {
 			return err
 		}
@@ -375,41 +374,10 @@ func (l *looking) followed() error {
 	return nil
 }
 
-// planned adds every event while a window is open, with what a window needs to know of it.
-func (l *looking) planned() error {
-	watching, vantagePoints := l.state.Watching(l.now)
-	if !watching {
-		return nil
-	}
-	inv, _, err := l.readInventory(l.ctx)
-	if err != nil {
-		return err
-	}
-	events, err := l.allEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.since)})
-	if err != nil {
-		return err
-	}
-	for _, e := range events {
-		if err := l.setAside(e.GetId(), l.situate(l.sight(e), inv, vantagePoints)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (l *looking) vantagePoints(e *api.Event) ([]string, error) {
 	q := about(e, namesOfVantagePoints, "")
 	q.vantagePoints = e.GetTally().GetVantagePoints()
-	return remember(l, q, recountEvery, func() ([]string, error) { return l.vantagePointsOf(l.ctx, e) })
-}
-
-// vantagePointsOf returns those at which an event moved paths.
-func (d *Desk) vantagePointsOf(ctx context.Context, e *api.Event) (names []string, err error) {
-	res, err := d.host.GetEvent(ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound(), Top: math.MaxInt32})
-	for _, share := range res.GetTopVantagePoints() {
-		names = append(names, share.GetName())
-	}
-	return names, err
+	return remember(l, q, recountEvery, func() ([]string, error) { return l.VantagePointsOf(l.ctx, e) })
 }
 
 // describe adds descriptions where an alert may need one.
@@ -450,7 +418,7 @@ func (l *looking) sumUp(s *alert.Sight, rules []string) error {
 	for _, vp := range names {
 		counts := func(r alert.Rule) bool { return slices.Contains(rules, r.Name) && cmp.Or(r.VantagePoint, vp) == vp }
 		if slices.ContainsFunc(l.cfg.InForce(), counts) {
-			s.Shards = append(s.Shards, l.host.ShardOf(route.VP(vp)))
+			s.Shards = append(s.Shards, l.Host.ShardOf(route.VP(vp)))
 		}
 	}
 	d, err := remember(l, asItMatches(s, description), lifeOf(e), func() (*api.Description, error) {

@@ -12,6 +12,8 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/maintenance"
+	"changewatch.dev/changewatch/internal/alert/summons"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/watched"
@@ -112,7 +114,7 @@ func TestAnAllowedOutageThatSettlesAndOutlastsItsWindowPages(t *testing.T) {
 		s.skip(time.Hour)
 		s.run(time.Second)
 		s.expect("")
-		if err := (&reckoner{Desk: s.watcher.Desk}).step(t.Context()); err != nil {
+		if err := (&maintenance.Keeper{Book: s.watcher.Book, Summons: s.watcher.Summons, Config: s.watcher.config}).Step(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		if s.run(time.Minute); mended {
@@ -143,7 +145,7 @@ func TestAWindowsEndIsToldWithinAMinuteThoughItsTracesAreStillAwaited(t *testing
 	}
 	for _, want := range []string{"", "window_ended"} {
 		s.run(26 * time.Second) // the next count may be ten seconds away
-		if err := (&reckoner{Desk: s.watcher.Desk}).step(t.Context()); err != nil {
+		if err := (&maintenance.Keeper{Book: s.watcher.Book, Summons: s.watcher.Summons, Config: s.watcher.config}).Step(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		s.expect(want)
@@ -152,7 +154,7 @@ func TestAWindowsEndIsToldWithinAMinuteThoughItsTracesAreStillAwaited(t *testing
 
 // answerSummons has the next few paths that are wanted of ams traced on the routes that they have.
 func (s *scene) answerSummons() {
-	dests, _ := s.watcher.summons.next("ams", tracesAtOnce)
+	dests, _ := s.watcher.Summons.Next("ams", summons.TracesAtOnce)
 	for _, p := range slices.Concat(s.paths, s.earlierPaths) {
 		if slices.Contains(dests, p.GetDestination()) {
 			p.Route = proto.CloneOf(p.GetRoute())
@@ -175,7 +177,7 @@ func TestAWindowThatNobodyWatchedGivesNoAllClear(t *testing.T) {
 			if s.run(time.Second); s.now > s.lapses["ams"][0].To {
 				s.answerSummons()
 			}
-			if err := (&reckoner{Desk: s.watcher.Desk}).step(t.Context()); err != nil {
+			if err := (&maintenance.Keeper{Book: s.watcher.Book, Summons: s.watcher.Summons, Config: s.watcher.config}).Step(t.Context()); err != nil {
 				t.Fatal(err)
 			}
 		}

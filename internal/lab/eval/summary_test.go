@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/alert/oncall"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/query"
@@ -23,7 +24,7 @@ type ended struct {
 	run *Run
 }
 
-type unused struct{ oncall.Host }
+type unused struct{ host.Host }
 
 func (e ended) ReadCatalog(_ context.Context, read func(*catalog.State)) (route.Time, error) {
 	read(e.run.cluster.catalog)

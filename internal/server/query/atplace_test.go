@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/alert/oncall"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/query"
@@ -34,7 +35,7 @@ func TestASearchForAnASFindsTheEventsAtItsBorder(t *testing.T) {
 
 // reader lets a Desk keep its settings in a world's catalog.
 type reader struct {
-	oncall.Host
+	host.Host
 	w *world
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/alert/oncall"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -94,7 +95,7 @@ type deskHost struct {
 	w *world
 }
 
-type unused struct{ oncall.Host }
+type unused struct{ host.Host }
 
 func (deskHost) Upgrading() bool { return false }
 

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/alert/oncall"
+	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -25,7 +25,7 @@ func (h deskHost) Commit(_ context.Context, e *catalog.Entry) (*catalog.Outcome,
 	return new(h.w.cat.Do(e)), nil
 }
 
-func (h deskHost) Among(own *watched.Own, region *border.Region) oncall.Paths {
+func (h deskHost) Among(own *watched.Own, region *border.Region) host.Paths {
 	return h.Narrowed(own, region)
 }
 

@@ -1,0 +1,94 @@
+package impact
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+const (
+	// othersRead is how many of a round's paths are read beside those that pass a filter.
+	othersRead = 1000
+	// MostLaterRounds are asked which of a round's paths they took over. The longest go first.
+	MostLaterRounds = 64
+)
+
+// follow gives a sample of a round its course in time.
+func (d *Assessor) follow(ctx context.Context, e *api.Event, filter *api.PathFilter, sample digest.Sample, paths []*api.Path) (err error) {
+	if len(sample) == 0 {
+		return nil
+	}
+	round := digest.Round{Began: wire.Time(e.GetBeganAt()), Closed: wire.Time(e.GetClosedAt())}
+	var recorded []byte
+	now, err := d.Host.ReadCatalog(ctx, func(c *catalog.State) { recorded = c.Setting(progressKey(e.GetId())) })
+	if err != nil {
+		return err
+	} else if round.Closed == 0 {
+		round.Now = now
+	}
+	progress, err := decodeCourse(recorded)
+	if err != nil {
+		return err
+	}
+	round.Stages = progress.stages(e.GetRound())
+	if proto.Size(filter) > 0 {
+		res, err := d.Host.GetEvent(ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound()})
+		if err == nil && res.GetEvent().GetTally().GetReported() > e.GetTally().GetReported() {
+			round.Others, _, err = d.SampleOf(ctx, res.GetEvent(), nil, othersRead, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if round.Trails, err = d.Host.Trails(ctx, slices.Concat(sample, round.Others).Paths(), round.Began, round.Closed); err != nil {
+		return err
+	}
+	if round.Holds, err = d.holdsOn(ctx, e, filter, paths); err == nil {
+		sample.Follow(round)
+	}
+	return err
+}
+
+// holdsOn finds when later rounds of other events had some of a round's paths, since a path counts in one round at a time.
+func (d *Assessor) holdsOn(ctx context.Context, e *api.Event, filter *api.PathFilter, paths []*api.Path) (map[digest.Name][]digest.Stretch, error) {
+	events, err := d.AllEvents(ctx, &api.ListEventsRequest{Since: e.GetBeganAt(), Until: e.GetClosedAt(), NoBackground: true, Filter: &api.PathFilter{VantagePoint: filter.GetVantagePoint()}})
+	if err != nil {
+		return nil, err
+	}
+	holdOf := func(r *api.Event) digest.Stretch {
+		return digest.Stretch{From: wire.Time(r.GetBeganAt()), To: wire.Time(r.GetClosedAt())}
+	}
+	own := holdOf(e)
+	var later []*api.Event
+	for _, other := range events {
+		for _, r := range host.RoundsOf(other) {
+			from := holdOf(r).From
+			if r.GetId() != e.GetId() && r.GetMergedInto() == 0 && cmp.Or(cmp.Compare(from, own.From), cmp.Compare(r.GetId(), e.GetId())) > 0 && (own.To == 0 || from < own.To) {
+				later = append(later, r)
+			}
+		}
+	}
+	length := func(r *api.Event) uint64 { return uint64(holdOf(r).To - holdOf(r).From) } // an open one is the longest
+	slices.SortStableFunc(later, func(a, b *api.Event) int { return cmp.Compare(length(b), length(a)) })
+	holds := map[digest.Name][]digest.Stretch{}
+	for _, r := range later[:min(len(later), MostLaterRounds)] {
+		err := d.EachAlsoIn(ctx, &api.ListPathsRequest{EventId: r.GetId(), Round: r.GetRound(), Filter: filter}, paths, func(p *api.Path) {
+			dest, _ := route.ParseAddr(p.GetDestination()) // the server has just spelt it
+			name := digest.Name{VP: route.VP(p.GetVantagePoint()), Dest: dest}
+			holds[name] = append(holds[name], holdOf(r))
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return holds, nil
+}

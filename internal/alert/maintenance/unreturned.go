@@ -1,0 +1,227 @@
+package maintenance
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/recovery"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// ListUnreturned returns a page of the paths that maintenance, or one event, has left on other routes.
+func (d *Keeper) ListUnreturned(ctx context.Context, req *api.ListUnreturnedRequest) (*api.ListPathsResponse, error) {
+	list := d.unreturnedOfWindow
+	switch {
+	case req.GetPageSize() > host.MostNamed:
+		return nil, host.Refuse(connect.CodeInvalidArgument, "at most %d can be listed at once, not %d", host.MostNamed, req.GetPageSize())
+	case req.GetEventId() != 0 && req.GetWindow() != "":
+		return nil, host.Refuse(connect.CodeInvalidArgument, "name a window or an event, but not both")
+	case req.GetEventId() != 0:
+		list = d.unreturnedOfEvent
+	case req.GetRound() != 0 || req.GetFilter() != nil || req.GetThrough() != "":
+		return nil, host.Refuse(connect.CodeInvalidArgument, "a round, a filter or a hop needs an event")
+	}
+	page, err := list(ctx, req)
+	for _, p := range page.GetPaths() {
+		if !req.GetRoutes() {
+			p.OldRoute, p.NewRoute = nil, nil
+		}
+	}
+	return page, err
+}
+
+func (d *Keeper) unreturnedOfWindow(ctx context.Context, req *api.ListUnreturnedRequest) (*api.ListPathsResponse, error) {
+	state, now, err := d.ReadAlerts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	w, res, from := state.Window(req.GetWindow()), &api.ListPathsResponse{AsOf: wire.Stamp(now)}, host.Place{}
+	if w == nil {
+		return nil, noWindow(req.GetWindow())
+	} else if w.AllBack() { // whatever moves them now is another matter
+		return res, nil
+	}
+	if at, ok := wire.ParsePlace(req.GetPageToken()); ok {
+		from = host.Place{VP: string(at.VP), Dest: at.Dest.String()}
+	} else if req.GetPageToken() != "" {
+		return nil, host.Refuse(connect.CodeInvalidArgument, "the page token did not come from this kind of call")
+	}
+	missed, err := d.unseenOf(ctx, w.Plan.Is)
+	if err != nil {
+		return nil, err
+	}
+	err = d.eachUnreturned(ctx, work{Window: w.Plan.Is, unseen: missed}, from, func(p *api.Path) bool {
+		if len(res.Paths) == int(cmp.Or(req.GetPageSize(), 1000)) {
+			res.NextPageToken = wire.PlaceOf(p).Token()
+			return false
+		}
+		res.Paths = append(res.Paths, p)
+		return true
+	})
+	return res, err
+}
+
+// work is a window, with what each vantage point may have missed of it.
+type work struct {
+	*api.Window
+	unseen map[string][]*unseen
+	// brief leaves out all but a few of each one's unseen paths.
+	brief bool
+}
+
+// eachUnreturned visits the paths that a window's work moved, or may have, and that are not known to be back, from a place on.
+//
+// That an event is still open does not settle it. After 30 minutes a detour becomes the normal route, and the way back
+// is then an event of its own. So each path's route before its first event is compared with its latest.
+func (d *Keeper) eachUnreturned(ctx context.Context, w work, from host.Place, visit func(*api.Path) bool) error {
+	events, err := d.lasting(ctx, w)
+	if err != nil {
+		return err
+	}
+	for _, vp := range slices.Sorted(maps.Keys(events)) {
+		if vp < from.VP {
+			continue
+		}
+		paths, err := d.moved(ctx, w, vp, events[vp])
+		if err == nil {
+			_, err = recovery.Locate(ctx, d.Client, slices.Collect(maps.Values(paths)), nil)
+		}
+		if err != nil {
+			return err
+		}
+		maps.DeleteFunc(paths, func(_ string, p *api.Path) bool { return recovery.SameWay(p.GetOldRoute(), p.GetNewRoute()) })
+		for _, u := range w.unseen[vp] {
+			if err := d.addUnseen(ctx, u, w.brief, paths); err != nil {
+				return err
+			}
+		}
+		for _, dest := range slices.Sorted(maps.Keys(paths)) {
+			if (vp != from.VP || dest >= from.Dest) && !visit(paths[dest]) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// lasting returns, for each vantage point, the rounds of the window's events that may have left paths there on other routes, oldest first.
+func (d *Keeper) lasting(ctx context.Context, w work) (map[string][]*api.Event, error) {
+	events, err := d.AllEvents(ctx, &api.ListEventsRequest{Since: w.GetStart(), Until: w.GetEnd(), MinPaths: 1})
+	if err != nil {
+		return nil, err
+	}
+	events = slices.DeleteFunc(events, func(e *api.Event) bool {
+		_, covered := slices.BinarySearch(w.GetEventIds(), e.GetId())
+		return !covered
+	})
+	byVP := map[string][]*api.Event{}
+	for _, e := range allRounds(events) {
+		if wire.Time(e.GetBeganAt()) < wire.Time(w.GetStart()) || w.precedes(e) {
+			continue
+		}
+		names, err := d.VantagePointsOf(ctx, e)
+		if err != nil {
+			return nil, err
+		}
+		for _, vp := range names {
+			byVP[vp] = append(byVP[vp], e)
+		}
+	}
+	return byVP, d.addLate(ctx, w, byVP)
+}
+
+// addLate adds the vantage points that missed a window's end, with the rounds that they found as they caught up.
+// Those are dated after the window, and page like any other, but may well be its work.
+func (d *Keeper) addLate(ctx context.Context, w work, byVP map[string][]*api.Event) error {
+	for vp, its := range w.unseen {
+		u := slices.MaxFunc(its, func(a, b *unseen) int { return cmp.Compare(a.until, b.until) })
+		filter := &api.PathFilter{VantagePoint: vp}
+		events, err := d.AllEvents(ctx, &api.ListEventsRequest{Since: w.GetEnd(), Until: wire.Stamp(max(u.until, wire.Time(w.GetEnd())+1)), Filter: filter, MinPaths: 1, NoBackground: true})
+		if err != nil {
+			return err
+		}
+		late := slices.DeleteFunc(allRounds(events), func(e *api.Event) bool { return !w.precedes(e) || wire.Time(e.GetBeganAt()) >= u.until })
+		byVP[vp] = append(byVP[vp], late...)
+	}
+	return nil
+}
+
+func (w work) precedes(e *api.Event) bool {
+	return w.GetEnd() != nil && wire.Time(e.GetBeganAt()) >= wire.Time(w.GetEnd())
+}
+
+// allRounds returns those of some events, oldest first.
+func allRounds(events []*api.Event) (rounds []*api.Event) {
+	for _, e := range events {
+		rounds = append(rounds, host.RoundsOf(e)...)
+	}
+	slices.SortFunc(rounds, func(a, b *api.Event) int { return cmp.Compare(wire.Time(a.GetBeganAt()), wire.Time(b.GetBeganAt())) })
+	return rounds
+}
+
+// moved returns a vantage point's paths by destination, each with the old route of its first event and the new of its last.
+func (d *Keeper) moved(ctx context.Context, w work, vp string, events []*api.Event) (map[string]*api.Path, error) {
+	paths := map[string]*api.Path{}
+	for _, e := range events {
+		req := &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Filter: &api.PathFilter{VantagePoint: vp}, Routes: true}
+		if w.precedes(e) {
+			req.Through = w.unseen[vp][0].through
+		}
+		var its []*api.Path
+		err := d.EachPath(ctx, req, func(p *api.Path) { its = append(its, p) })
+		if err == nil && recovery.UndoneAt(e) != 0 {
+			var found map[*api.Path]recovery.Whereabouts
+			found, err = recovery.AfterEvent(ctx, d.Client, e, its)
+			its = slices.DeleteFunc(its, func(p *api.Path) bool {
+				where, compared := found[p]
+				if where == recovery.Unprobed {
+					p.Current = new(false)
+				}
+				return where.IsBack() || !compared
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range its {
+			if first := paths[p.GetDestination()]; first != nil {
+				p.OldRoute = first.GetOldRoute()
+			}
+			paths[p.GetDestination()] = p
+		}
+	}
+	return paths, nil
+}
+
+// unreturnedOfEvent sifts an event's paths.
+func (d *Keeper) unreturnedOfEvent(ctx context.Context, req *api.ListUnreturnedRequest) (*api.ListPathsResponse, error) {
+	_, pin, _ := wire.Unpin(req.GetPageToken()) // ListPaths refuses a bad one
+	res, err := d.Host.GetEvent(ctx, &api.GetEventRequest{Id: cmp.Or(pin.Event, req.GetEventId()), Round: cmp.Or(pin.Round, req.GetRound())})
+	if err != nil {
+		return nil, err
+	}
+	e := res.GetEvent()
+	moved := &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Filter: req.GetFilter(), Through: req.GetThrough(), Routes: true}
+	if err := d.Resolve(ctx, moved); err != nil {
+		return nil, err
+	}
+	return wire.FillPage(min(req.GetPageSize(), host.SampleSize), req.GetPageToken(), func(size uint32, token string) (*api.ListPathsResponse, error) {
+		moved.PageSize, moved.PageToken = size, token
+		page, err := d.Host.ListPaths(ctx, moved)
+		if err != nil {
+			return nil, err
+		}
+		found, err := recovery.AfterEvent(ctx, d.Client, e, page.GetPaths())
+		page.Paths = slices.DeleteFunc(page.Paths, func(p *api.Path) bool { return found[p].IsBack() })
+		for _, p := range page.Paths {
+			p.Current = new(found[p] == recovery.Away)
+		}
+		return page, err
+	})
+}

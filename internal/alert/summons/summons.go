@@ -1,0 +1,139 @@
+// Package summons has paths traced that somebody must know more of than the planner does.
+package summons
+
+import (
+	"cmp"
+	"context"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+const (
+	// RenewEvery is how often a list is made anew, and summonsLife how long one holds that is not.
+	RenewEvery  = 10 * time.Second
+	summonsLife = 3 * RenewEvery
+	// Most is more than one vantage point traces in that time.
+	Most = 256
+	// TracesAtOnce keeps up with an outage, in which each trace waits some seconds for replies.
+	TracesAtOnce = 16
+	// listLag is how long before a list was made a trace may have ended, and not have been read for it.
+	listLag = 2 * time.Second
+)
+
+// wantedAfter returns the time after which any trace of a path will do, given the cluster's time now.
+type wantedAfter func(now route.Time) route.Time
+
+type wantedKey struct{}
+
+// WantedAfter returns zero unless a call of Host.Trace comes from here. Any trace of the path after that time answers it,
+// so that a new leader, of the shard or the catalog, repeats none.
+func WantedAfter(ctx context.Context, now route.Time) route.Time {
+	if after, ok := ctx.Value(wantedKey{}).(wantedAfter); ok {
+		return after(now)
+	}
+	return 0
+}
+
+// Lists holds the paths that are to be traced, by vantage point and by who asked.
+type Lists struct {
+	mu      sync.Mutex
+	lists   map[string]map[string]*summoned
+	serving map[string]bool
+}
+
+type summoned struct {
+	dests  []string
+	listed time.Time
+	after  wantedAfter
+}
+
+// Call asks for traces that are newer than the list itself.
+func (s *Lists) Call(asker string, paths []*api.Path, most int) {
+	listed := time.Now()
+	s.CallAfter(asker, paths, most, func(now route.Time) route.Time { return now.Add(-time.Since(listed) - listLag) })
+}
+
+// CallAfter replaces an asker's lists at the paths' vantage points. Their order is mixed, so that the first few speak for the rest.
+func (s *Lists) CallAfter(asker string, paths []*api.Path, most int, after wantedAfter) {
+	byVP := map[string][]string{}
+	for _, p := range paths {
+		byVP[p.GetVantagePoint()] = append(byVP[p.GetVantagePoint()], p.GetDestination())
+	}
+	for vp, dests := range byVP {
+		rank := make(map[string]uint32, len(dests))
+		for _, dest := range dests {
+			rank[dest] = DrawOf(host.Place{VP: vp, Dest: dest})
+		}
+		slices.SortFunc(dests, func(a, b string) int { return cmp.Compare(rank[a], rank[b]) })
+		s.mu.Lock()
+		if s.lists == nil {
+			s.lists, s.serving = map[string]map[string]*summoned{}, map[string]bool{}
+		}
+		if s.lists[vp] == nil {
+			s.lists[vp] = map[string]*summoned{}
+		}
+		s.lists[vp][asker] = &summoned{slices.Clone(dests[:min(len(dests), most)]), time.Now(), after}
+		s.mu.Unlock()
+	}
+}
+
+func DrawOf(p host.Place) uint32 { return crc32.ChecksumIEEE([]byte(p.Dest + p.VP)) }
+
+// Unserved returns the vantage points that have a list and nobody at work on it. The caller must call next until each has no more.
+func (s *Lists) Unserved() (vps []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for vp := range s.lists {
+		if !s.serving[vp] {
+			s.serving[vp], vps = true, append(vps, vp)
+		}
+	}
+	return vps
+}
+
+// Next takes up to so many paths from the shortest list, so that one customer's few do not wait for a whole event's.
+func (s *Lists) Next(vp string, most int) (dests []string, after wantedAfter) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.lists[vp], func(_ string, l *summoned) bool { return len(l.dests) == 0 || time.Since(l.listed) > summonsLife })
+	lists := slices.Collect(maps.Values(s.lists[vp]))
+	if len(lists) == 0 {
+		delete(s.lists, vp)
+		delete(s.serving, vp)
+		return nil, nil
+	}
+	shortest := slices.MinFunc(lists, func(a, b *summoned) int { return len(a.dests) - len(b.dests) })
+	dests = slices.Clone(shortest.dests[:min(len(shortest.dests), most)])
+	for _, l := range lists {
+		l.dests = slices.DeleteFunc(l.dests, func(other string) bool { return slices.Contains(dests, other) })
+	}
+	return dests, shortest.after
+}
+
+// Serve traces a vantage point's paths a few at a time, and rests as long as those took. That leaves at least half of any budget to the planner.
+func (s *Lists) Serve(ctx context.Context, h host.Host, vp string) {
+	for more := true; more && ctx.Err() == nil; {
+		began := time.Now()
+		var traces sync.WaitGroup
+		dests, after := s.Next(vp, TracesAtOnce)
+		wanting := context.WithValue(ctx, wantedKey{}, after)
+		for _, dest := range dests {
+			traces.Go(func() {
+				_, _ = h.Trace(wanting, &api.TraceRequest{VantagePoint: vp, Destination: dest}) // one that fails is called again
+			})
+		}
+		traces.Wait()
+		more = len(dests) > 0
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Since(began)):
+		}
+	}
+}
