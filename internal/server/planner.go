@@ -51,6 +51,8 @@ type traceQuestion struct {
 	Caller string `cbor:"40,keyasint,omitempty"`
 	// After is set if any route that was measured after it will do.
 	After route.Time `cbor:"41,keyasint,omitempty"`
+	// For says who will make do with that. Release 0.4.0 leaves it out.
+	For probe.Errand `cbor:"42,keyasint,omitzero"`
 }
 
 func (s *Server) askTraceHere(ctx context.Context, q *traceQuestion) (*lead.Progress, error) {
@@ -60,7 +62,8 @@ func (s *Server) askTraceHere(ctx context.Context, q *traceQuestion) (*lead.Prog
 	var progress lead.Progress
 	return &progress, s.atPlanner(ctx, q.Path, func(ld *lead.Leader, vp *shard.VantagePoint, d routeset.Dest) {
 		if q.After != 0 {
-			progress = ld.Refresh(s.replicas.Now(), vp, d, q.Since, q.After)
+			q.For.Asker, q.For.After = cmp.Or(q.For.Asker, probe.Alert), q.After
+			progress = ld.Refresh(s.replicas.Now(), vp, d, q.Since, q.For)
 		} else {
 			progress = ld.Trace(s.replicas.Now(), vp, d, q.Since)
 		}
@@ -98,8 +101,9 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 			return nil, err
 		}
 		measured := wire.Time(res.GetRoute().GetMeasuredAt())
-		if wanted := summons.WantedAfter(ctx, wire.Time(res.GetAsOf())); wanted != 0 && s.Node().Version() >= roster.SecondVersion {
-			after = cmp.Or(after, wanted)
+		errand := summons.ErrandOf(ctx, wire.Time(res.GetAsOf()))
+		if errand.After != 0 && s.Node().Version() >= roster.SecondVersion {
+			after = cmp.Or(after, errand.After)
 			if res.GetImported() {
 				after = max(after, measured)
 			}
@@ -117,7 +121,7 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 		if err := untraceable(path, rules, res); err != nil {
 			return nil, err
 		}
-		m, q := &s.replicas.shards.At(s.ShardOf(path.VP)).member, &traceQuestion{Path: path, Since: progress.Since, After: after}
+		m, q := &s.replicas.shards.At(s.ShardOf(path.VP)).member, &traceQuestion{Path: path, Since: progress.Since, After: after, For: errand}
 		if progress, err = callLeader(ctx, s, m, askTrace, s.askTraceHere, q); err != nil {
 			return nil, err
 		}

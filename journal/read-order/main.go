@@ -61,7 +61,7 @@ func thinned(reads []promise.Read) string {
 	for _, r := range reads {
 		w.Read(dest, r)
 	}
-	if w.Judge("vp", map[route.Addr]*promise.Final{dest: {Checked: 1 << 40}}, nil).Disordered.Count > 0 {
+	if w.Judge("vp", map[route.Addr]*promise.Final{dest: {Checked: 1 << 40}}, nil, nil).Disordered.Count > 0 {
 		return string(porcupine.Illegal)
 	}
 	return string(porcupine.Ok)

@@ -13,6 +13,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/alert/recovery"
 	"changewatch.dev/changewatch/internal/alert/summons"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -56,8 +57,8 @@ func (q *inquirer) step(ctx context.Context) error {
 			paths = slices.DeleteFunc(paths, func(p *api.Path) bool { return found[p] == recovery.Presumed })
 		}
 		// In a failover a trace is stored long after it was made, so the list may name paths that have had theirs.
-		undo := recovery.UndoneAt(e)
-		if q.Summons.CallAfter(asker, paths, summons.Most, func(route.Time) route.Time { return undo }); len(paths) == 0 {
+		undo := probe.Errand{Asker: probe.Undo, ID: e.GetId(), Round: e.GetRound(), After: recovery.UndoneAt(e)}
+		if q.Summons.CallFor(asker, paths, summons.Most, func(route.Time) probe.Errand { return undo }); len(paths) == 0 {
 			q.asked[asker] = now.Add(inquestFor)
 		}
 	}

@@ -17,7 +17,7 @@ type tracer struct {
 }
 
 func (h tracer) Trace(ctx context.Context, _ *api.TraceRequest) (*api.GetRouteResponse, error) {
-	h.wanted <- summons.WantedAfter(ctx, h.now)
+	h.wanted <- summons.ErrandOf(ctx, h.now).After
 	return &api.GetRouteResponse{}, nil
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -27,18 +28,18 @@ const (
 	listLag = 2 * time.Second
 )
 
-// wantedAfter returns the time after which any trace of a path will do, given the cluster's time now.
-type wantedAfter func(now route.Time) route.Time
+// errandAt returns what a list's traces are for, given the cluster's time now.
+type errandAt func(now route.Time) probe.Errand
 
-type wantedKey struct{}
+type errandKey struct{}
 
-// WantedAfter returns zero unless a call of Host.Trace comes from here. Any trace of the path after that time answers it,
+// ErrandOf returns an operator's unless a call of Host.Trace comes from here. Any trace of the path since its After answers it,
 // so that a new leader, of the shard or the catalog, repeats none.
-func WantedAfter(ctx context.Context, now route.Time) route.Time {
-	if after, ok := ctx.Value(wantedKey{}).(wantedAfter); ok {
-		return after(now)
+func ErrandOf(ctx context.Context, now route.Time) probe.Errand {
+	if errand, ok := ctx.Value(errandKey{}).(errandAt); ok {
+		return errand(now)
 	}
-	return 0
+	return probe.Errand{Asker: probe.Operator}
 }
 
 // Lists holds the paths that are to be traced, by vantage point and by who asked.
@@ -51,17 +52,19 @@ type Lists struct {
 type summoned struct {
 	dests  []string
 	listed time.Time
-	after  wantedAfter
+	errand errandAt
 }
 
 // Call asks for traces that are newer than the list itself.
 func (s *Lists) Call(asker string, paths []*api.Path, most int) {
 	listed := time.Now()
-	s.CallAfter(asker, paths, most, func(now route.Time) route.Time { return now.Add(-time.Since(listed) - listLag) })
+	s.CallFor(asker, paths, most, func(now route.Time) probe.Errand {
+		return probe.Errand{Asker: probe.Alert, ID: uint64(crc32.ChecksumIEEE([]byte(asker))), After: now.Add(-time.Since(listed) - listLag)}
+	})
 }
 
-// CallAfter replaces an asker's lists at the paths' vantage points. Their order is mixed, so that the first few speak for the rest.
-func (s *Lists) CallAfter(asker string, paths []*api.Path, most int, after wantedAfter) {
+// CallFor replaces an asker's lists at the paths' vantage points. Their order is mixed, so that the first few speak for the rest.
+func (s *Lists) CallFor(asker string, paths []*api.Path, most int, errand errandAt) {
 	byVP := map[string][]string{}
 	for _, p := range paths {
 		byVP[p.GetVantagePoint()] = append(byVP[p.GetVantagePoint()], p.GetDestination())
@@ -79,7 +82,7 @@ func (s *Lists) CallAfter(asker string, paths []*api.Path, most int, after wante
 		if s.lists[vp] == nil {
 			s.lists[vp] = map[string]*summoned{}
 		}
-		s.lists[vp][asker] = &summoned{slices.Clone(dests[:min(len(dests), most)]), time.Now(), after}
+		s.lists[vp][asker] = &summoned{slices.Clone(dests[:min(len(dests), most)]), time.Now(), errand}
 		s.mu.Unlock()
 	}
 }
@@ -99,7 +102,7 @@ func (s *Lists) Unserved() (vps []string) {
 }
 
 // Next takes up to so many paths from the shortest list, so that one customer's few do not wait for a whole event's.
-func (s *Lists) Next(vp string, most int) (dests []string, after wantedAfter) {
+func (s *Lists) Next(vp string, most int) (dests []string, errand errandAt) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.lists[vp], func(_ string, l *summoned) bool { return len(l.dests) == 0 || time.Since(l.listed) > summonsLife })
@@ -114,7 +117,7 @@ func (s *Lists) Next(vp string, most int) (dests []string, after wantedAfter) {
 	for _, l := range lists {
 		l.dests = slices.DeleteFunc(l.dests, func(other string) bool { return slices.Contains(dests, other) })
 	}
-	return dests, shortest.after
+	return dests, shortest.errand
 }
 
 // Serve traces a vantage point's paths a few at a time, and rests as long as those took. That leaves at least half of any budget to the planner.
@@ -122,8 +125,8 @@ func (s *Lists) Serve(ctx context.Context, h host.Host, vp string) {
 	for more := true; more && ctx.Err() == nil; {
 		began := time.Now()
 		var traces sync.WaitGroup
-		dests, after := s.Next(vp, TracesAtOnce)
-		wanting := context.WithValue(ctx, wantedKey{}, after)
+		dests, errand := s.Next(vp, TracesAtOnce)
+		wanting := context.WithValue(ctx, errandKey{}, errand)
 		for _, dest := range dests {
 			traces.Go(func() {
 				_, _ = h.Trace(wanting, &api.TraceRequest{VantagePoint: vp, Destination: dest}) // one that fails is called again

@@ -216,6 +216,9 @@ func (r *run) conclude(result *score.Result, v promise.Verdict, simulated sim.St
 			r.Sayf("breach: %s", example)
 		}
 	}
+	if v.Excused > 0 {
+		r.Sayf("%d traces were of a path that an earlier leader had traced on request, and rightly: it was undone in between", v.Excused)
+	}
 	problem := func(is bool, text string) {
 		if is {
 			result.Problems = append(result.Problems, text)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"changewatch.dev/changewatch/internal/lab/promise"
 	"changewatch.dev/changewatch/internal/lab/stage"
 	"changewatch.dev/changewatch/internal/prober"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
@@ -137,8 +139,12 @@ func (r *record) judge(ctx context.Context, s *stage.Stage, log *network.Log) (p
 					f.Probes = append(f.Probes, promise.WallOf(s.Zero).Add(seen.At))
 				}
 			}
-			verdicts[vp] = w.Judge(name, finals, clock)
-			return nil
+			verdicts[vp] = w.Judge(name, finals, clock, func(dest route.Addr, undo probe.Errand) route.Time {
+				at, failed := undoneAt(ctx, s, &api.PathKey{VantagePoint: string(name), Destination: dest.String()}, undo)
+				err = cmp.Or(err, failed)
+				return at
+			})
+			return err
 		})
 	}
 	var all promise.Verdict
@@ -147,6 +153,25 @@ func (r *record) judge(ctx context.Context, s *stage.Stage, log *network.Log) (p
 		all.Merge(v)
 	}
 	return all, err
+}
+
+// undoneAt is a promise.UndoneAt that asks as any client would.
+func undoneAt(ctx context.Context, s *stage.Stage, path *api.PathKey, undo probe.Errand) (route.Time, error) {
+	about, err := s.Client.GetEvent(ctx, &api.GetEventRequest{Id: undo.ID, Round: undo.Round})
+	if !answered(err) {
+		return 0, fmt.Errorf("reading %s: %w", undo, err)
+	}
+	if about.GetEvent().GetStatus() != api.EventStatus_EVENT_STATUS_UNDONE {
+		return 0, nil
+	}
+	page, err := s.Client.ListPaths(ctx, &api.ListPathsRequest{
+		EventId: undo.ID, Round: undo.Round, Only: []*api.PathKey{path},
+		States: []api.PathState{api.PathState_PATH_STATE_CHANGED, api.PathState_PATH_STATE_INFERRED_CHANGED},
+	})
+	if err != nil || len(page.GetPaths()) == 0 {
+		return 0, err
+	}
+	return wire.Time(about.GetEvent().GetClosedAt()), nil
 }
 
 func readFinals(ctx context.Context, s *stage.Stage, vp int, w *promise.Witness) (map[route.Addr]*promise.Final, error) {

@@ -47,6 +47,8 @@ func (b *Breaches) merge(o Breaches) {
 type Verdict struct {
 	Lost, Disordered, Stale, Reissued Breaches
 	Acks, Reads                       int
+	// Excused counts the traces that would be Reissued, but for an undo since the one before.
+	Excused int
 }
 
 // Merge adds o to v.
@@ -57,6 +59,7 @@ func (v *Verdict) Merge(o Verdict) {
 	v.Reissued.merge(o.Reissued)
 	v.Acks += o.Acks
 	v.Reads += o.Reads
+	v.Excused += o.Excused
 }
 
 // Dests lists the destinations whose Final is needed.
@@ -101,12 +104,12 @@ func (c Clock) by(w Wall) route.Time {
 }
 
 // Judge checks the record of the vantage point called name. Nothing may have been recorded since finals was asked for.
-func (w *Witness) Judge(name route.VP, finals map[route.Addr]*Final, clock Clock) Verdict {
+func (w *Witness) Judge(name route.VP, finals map[route.Addr]*Final, clock Clock, undoneAt UndoneAt) Verdict {
 	var v Verdict
 	for _, again := range w.reissued {
 		v.Reissued.add("%s: an order was started twice: %s", name, again)
 	}
-	w.traces.checkRepeats(name, &v.Reissued)
+	v.Excused = w.traces.checkRepeats(name, undoneAt, &v.Reissued)
 	for _, dest := range w.Dests() {
 		c := pathCase{name: fmt.Sprintf("%s to %s", name, dest), path: w.paths[dest], Final: finals[dest], verdict: &v}
 		if c.Final == nil {

@@ -87,7 +87,7 @@ func TestEachBreachIsCaughtAsItsKind(t *testing.T) {
 	} {
 		s := newStory()
 		c.twist(s)
-		v := s.Judge("vp", map[route.Addr]*Final{dest: s.final}, ClockOf([]*Witness{s.Witness}))
+		v := s.Judge("vp", map[route.Addr]*Final{dest: s.final}, ClockOf([]*Witness{s.Witness}), nil)
 		if got := (counts{v.Lost.Count, v.Disordered.Count, v.Stale.Count, v.Reissued.Count}); got != c.want || v.Acks < 2 || v.Reads < 3 {
 			t.Errorf("%s: got %+v, want %+v", name, v, c.want)
 		}
@@ -138,7 +138,7 @@ func TestTheSameWorkUnderANewIDIsCaught(t *testing.T) {
 		w.Started(o, wall(1))
 		w.Acked([]probe.Result{{Order: o.ID, Dest: dest, At: at(1), Trace: &route.Trace{Route: via(2)}}}, wall(2))
 		o.ID = c.term.FirstOrder() + 1
-		if w.Started(o, wall(c.again)); w.Judge("vp", nil, nil).Reissued.Count != c.want {
+		if w.Started(o, wall(c.again)); w.Judge("vp", nil, nil, nil).Reissued.Count != c.want {
 			t.Errorf("%s should count %d times", name, c.want)
 		}
 	}

@@ -16,7 +16,7 @@ func TestAPathIsNotTracedWhileAnEarlierLeadersTraceLasts(t *testing.T) {
 	for who, wish := range map[string]func(*tracing, *shard.VantagePoint, routeset.Dest, *probe.SyncRequest){
 		"an operator": func(c *tracing, _ *shard.VantagePoint, _ routeset.Dest, _ *probe.SyncRequest) { c.ask(0) },
 		"an alert": func(c *tracing, vp *shard.VantagePoint, d routeset.Dest, _ *probe.SyncRequest) {
-			c.leader.Refresh(c.now().Time, vp, d, 0, start)
+			c.leader.Refresh(c.now().Time, vp, d, 0, probe.Errand{Asker: probe.Undo, After: start})
 		},
 		"the planner": func(c *tracing, _ *shard.VantagePoint, _ routeset.Dest, req *probe.SyncRequest) {
 			mismatch := probe.Result{Dest: held, At: c.now().Time, TTL: 3, Hop: host(7, 0)}

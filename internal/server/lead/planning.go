@@ -135,9 +135,9 @@ func (l *Leader) Plan(now Now) {
 		l.planning.Adopt(now.Time, w.vp, inHand)
 		l.planning.Inherit(w.vp, tracing[i])
 		orders := l.planning.Orders(now.Time, w.vp, w.budget, w.backlog)
-		for _, o := range orders {
-			l.nextOrder = max(l.nextOrder, o.ID+1)
-			l.planning.requests.ordered(now.Time, w.vp.Name, o)
+		for i := range orders {
+			l.nextOrder = max(l.nextOrder, orders[i].ID+1)
+			l.planning.requests.ordered(now.Time, w.vp.Name, &orders[i])
 		}
 		// On a busy server this is long after the call began, and orders that seem old are dropped.
 		made := max(now.Mono, l.pause())

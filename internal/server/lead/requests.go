@@ -39,6 +39,8 @@ type requestedPath struct {
 type request struct {
 	// pressing says that an operator is among them.
 	pressing bool
+	// errand is that of whoever last had the planner asked.
+	errand probe.Errand
 	// asked is when the planner or the prober last was, or zero if a result has come since. polled is when anyone last asked after it.
 	asked, polled route.Time
 	// orders are those that have had no result. latest is the result of the order Since.
@@ -56,11 +58,11 @@ type requests struct {
 // Trace has a path traced, unless that is in hand or done. It is called until the trace has Ended: at first with no order,
 // and then with the last Since. It belongs to the planner's loop.
 func (l *Leader) Trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, since probe.OrderID) Progress {
-	return l.trace(now, vp, d, since, true)
+	return l.trace(now, vp, d, since, probe.Errand{Asker: probe.Operator})
 }
 
-func (l *Leader) trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, since probe.OrderID, pressing bool) Progress {
-	path := requestedPath{vp.Name, l.state.Table().Addr(d)}
+func (l *Leader) trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, since probe.OrderID, errand probe.Errand) Progress {
+	path, pressing := requestedPath{vp.Name, l.state.Table().Addr(d)}, errand.Asker == probe.Operator
 	if progress, inherited := l.inheritedProgress(now, path, since); inherited {
 		return progress
 	}
@@ -74,7 +76,7 @@ func (l *Leader) trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, 
 	}
 	// An order dies if it waits too long at the prober.
 	if now.Sub(r.asked) > probe.OrderLife || pressing && !r.pressing && len(r.orders) == 0 {
-		if r.asked, r.pressing = now, r.pressing || pressing; r.pressing {
+		if r.asked, r.errand, r.pressing = now, errand, r.pressing || pressing; r.pressing {
 			l.planning.Request(now, vp, d)
 		} else {
 			l.planning.Refresh(now, vp, d)
@@ -85,16 +87,16 @@ func (l *Leader) trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, 
 
 // Refresh is Trace for a caller who needs only a route that was measured after some time, and watches for that itself.
 // An earlier leader's trace will do, so none is ordered while that may be in hand, or once it is stored.
-func (l *Leader) Refresh(now route.Time, vp *shard.VantagePoint, d routeset.Dest, since probe.OrderID, after route.Time) Progress {
+func (l *Leader) Refresh(now route.Time, vp *shard.VantagePoint, d routeset.Dest, since probe.OrderID, errand probe.Errand) Progress {
 	var inHand bool
 	l.tray.with(func() {
 		p := l.tray.probers[vp.Name]
 		inHand = p == nil || !p.adopted || p.holds(now, l.state.Table().Addr(d))
 	})
-	if measured, _ := vp.Routes.Times(d); inHand || measured > after {
+	if measured, _ := vp.Routes.Times(d); inHand || measured > errand.After {
 		return Progress{Since: since}
 	}
-	return l.trace(now, vp, d, since, false)
+	return l.trace(now, vp, d, since, errand)
 }
 
 func (rs *requests) of(now route.Time, p requestedPath) *request {
@@ -112,13 +114,17 @@ func (rs *requests) of(now route.Time, p requestedPath) *request {
 	return rs.byPath[p]
 }
 
-// ordered notes an order that the planner has made.
-func (rs *requests) ordered(now route.Time, vp route.VP, o probe.Order) {
+// ordered notes an order that the planner has made, and writes on it what it is for.
+func (rs *requests) ordered(now route.Time, vp route.VP, o *probe.Order) {
 	const mostOrders = 8
 	if rs.next[vp] = max(rs.next[vp], o.ID+1); !o.AnswersRequest() {
 		return
 	}
+	o.For = &probe.Errand{Asker: probe.Hint}
 	if r := rs.byPath[requestedPath{vp, o.Dest}]; r != nil {
+		if r.asked != 0 {
+			*o.For = r.errand
+		}
 		r.asked = now // it may have waited long for the planner, and its life at the prober only begins
 		r.orders = append(r.orders[max(len(r.orders)+1-mostOrders, 0):], o.ID)
 	}

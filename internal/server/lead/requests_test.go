@@ -23,12 +23,14 @@ func (c *tracing) ask(since probe.OrderID) Progress {
 }
 
 // order returns the only order for a request that the prober is given.
-func (c *tracing) order() probe.OrderID {
+func (c *tracing) order() probe.OrderID { return c.whole().ID }
+
+func (c *tracing) whole() probe.Order {
 	orders := slices.DeleteFunc(c.p.orders(c.cluster), func(o probe.Order) bool { return o.Purpose != probe.Request })
 	if len(orders) != 1 {
 		c.t.Fatalf("the orders for requests are %+v", orders)
 	}
-	return orders[0].ID
+	return orders[0]
 }
 
 // finish saves an order's trace, and returns its time.
@@ -79,7 +81,9 @@ func TestANewLeaderRefreshesOnlyWhatTheLastOnesTraceDidNot(t *testing.T) {
 		c.p.orders(c.cluster)
 		d, _ := c.state.Table().DestOf(host(9, 0))
 		after, since := c.now().Time, probe.OrderID(0)
-		poll := func() { since = c.leader.Refresh(c.now().Time, c.state.VP("vp"), d, since, after).Since }
+		poll := func() {
+			since = c.leader.Refresh(c.now().Time, c.state.VP("vp"), d, since, probe.Errand{Asker: probe.Undo, After: after}).Since
+		}
 		poll()
 		first := c.order()
 		if fate == "stored" {
@@ -179,12 +183,28 @@ func TestAnOperatorsTraceGoesBeforeThoseThatAlertsWant(t *testing.T) {
 		c.p.orders(c.cluster)
 		for _, n := range []byte{1, 2, 3, 4, 5, 6, 7, 8, last} {
 			d, _ := c.state.Table().DestOf(host(9, n))
-			c.leader.Refresh(c.now().Time, c.state.VP("vp"), d, 0, start)
+			c.leader.Refresh(c.now().Time, c.state.VP("vp"), d, 0, probe.Errand{Asker: probe.Undo, After: start})
 		}
 		c.ask(0)
 		orders := slices.DeleteFunc(c.p.orders(c.cluster), func(o probe.Order) bool { return !o.AnswersRequest() })
 		if len(orders) < 2 || orders[0].Dest != host(9, 0) || orders[1].Dest != host(9, 1) {
 			t.Errorf("of %d traces, the operator's was not first, or the alerts' did not follow in order", len(orders))
+		}
+	}
+}
+
+func TestAnOrderSaysWhoAskedForIt(t *testing.T) {
+	c := &tracing{cluster: newCluster(t), p: newCaller(1, "a")}
+	c.p.orders(c.cluster)
+	d, _ := c.state.Table().DestOf(host(9, 0))
+	undo := probe.Errand{Asker: probe.Undo, ID: 7, Round: 2, After: c.now().Time}
+	c.leader.Refresh(c.now().Time, c.state.VP("vp"), d, 0, undo)
+	first := c.whole()
+	c.finish(first.ID)
+	c.ask(0)
+	for o, want := range map[probe.Order]probe.Errand{first: undo, c.whole(): {Asker: probe.Operator}} {
+		if o.For == nil || *o.For != want {
+			t.Errorf("an order for %v says that it is for %v", want, o.For)
 		}
 	}
 }
