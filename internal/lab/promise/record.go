@@ -78,7 +78,7 @@ type reading struct {
 	at route.Time
 }
 
-// NewWitness records the observations of the destinations that follows picks, and every order and read.
+// NewWitness records the observations of the destinations that follows picks, and every order, trace and read.
 func NewWitness(follows func(dest route.Addr) bool) *Witness {
 	return &Witness{follows: follows, paths: map[route.Addr]*path{}, started: map[probe.OrderID]Wall{}, traces: traces{}}
 }
@@ -96,9 +96,10 @@ func (w *Witness) Started(o probe.Order, when Wall) {
 	defer w.mu.Unlock()
 	if !w.orders.CheckedAdd(uint64(o.ID)) {
 		w.reissued = append(w.reissued, runOf(o, when))
-	} else if w.follows(o.Dest) {
+		return
+	}
+	if w.traces.start(o, when); w.follows(o.Dest) {
 		w.started[o.ID] = when
-		w.traces.start(o, when)
 	}
 }
 
@@ -109,7 +110,7 @@ func (w *Witness) Acked(results []probe.Result, when Wall) {
 	var latest route.Time
 	for _, r := range results {
 		latest = max(latest, r.At)
-		if !w.follows(r.Dest) {
+		if w.traces.end(r, when); !w.follows(r.Dest) {
 			continue
 		}
 		o := observation{Span: Span{w.started[r.Order], when}, at: r.At, answered: r.Hop.Answers()}
@@ -117,7 +118,6 @@ func (w *Witness) Acked(results []probe.Result, when Wall) {
 			o.answered, o.trace = drewReply(t), &route.Trace{Route: t.Route, Mixed: t.Mixed}
 		}
 		delete(w.started, r.Order)
-		w.traces.end(r, when)
 		p := w.path(r.Dest)
 		p.acked = append(p.acked, o)
 	}

@@ -39,7 +39,7 @@ func TestOnlyAnUndoInBetweenExcusesASecondTrace(t *testing.T) {
 		"one hint, around another trace":        {[]trace{{1, 10, hint}, {2, 15, nil}, {2, 20, hint}}, 1, 0},
 		"one alert":                             {[]trace{{1, 10, alert}, {2, 20, alert}}, 1, 0},
 	} {
-		w := NewWitness(func(route.Addr) bool { return true })
+		w := NewWitness(func(route.Addr) bool { return false }) // traces are judged on every path
 		for i, tr := range c.traces {
 			o := probe.Order{ID: tr.term.FirstOrder() + probe.OrderID(i), Kind: probe.Trace, Dest: dest, For: tr.errand}
 			if tr.errand == nil {
