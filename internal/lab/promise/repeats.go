@@ -71,7 +71,7 @@ func (ts traces) checkRepeats(vp route.VP, undoneAt UndoneAt, b *Breaches) (excu
 				}
 				// What an order says it is for excuses nothing, until the cluster's answers bear it out.
 				if suspect = suspect || again.asksAgain(first); again.overlaps(first) || again.sameUndo(first) ||
-					again.asksAgain(first) && !(again.forUndo() && again.follows(first, undoneAt(dest, *again.errand))) {
+					again.asksAgain(first) && (!again.forUndo() || !again.follows(first, undoneAt(dest, *again.errand))) {
 					b.add("%s to %s: %s, repeats %s, measured at %d and acknowledged at %s", vp, dest, again, first, first.at, first.To)
 					suspect = false
 					break
