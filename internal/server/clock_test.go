@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/server"
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
@@ -87,8 +88,8 @@ func TestALoneServerDatesNothingBeforeItsFirstCaller(t *testing.T) {
 func TestAServerThatRestartsWithAWrongClockTakesTheTimeFromOneThatRan(t *testing.T) {
 	t.Parallel()
 	c := servertest.Start(t, 2, server.Config{Shards: 1})
-	servertest.Await(t, "the second version", func() bool {
-		return must(c.Dial(c.Addresses[1]).GetStatus(t.Context(), &api.GetStatusRequest{})).GetClusterVersion() == 2
+	servertest.Await(t, "the latest version", func() bool {
+		return must(c.Dial(c.Addresses[1]).GetStatus(t.Context(), &api.GetStatusRequest{})).GetClusterVersion() == replica.LatestVersion
 	})
 	c.Stop(0)
 	time.Sleep(3 * time.Second)

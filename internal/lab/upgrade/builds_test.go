@@ -11,7 +11,7 @@ import (
 )
 
 // lastRelease is the commit that today's program must be able to share a cluster with.
-const lastRelease = "acafab4"
+const lastRelease = "9aff3125"
 
 const (
 	todaysSource  = "../../.."

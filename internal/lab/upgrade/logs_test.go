@@ -20,10 +20,7 @@ import (
 
 var record = flag.String("record", "", "record the logs in this directory of a server of the last release; testdata/recorded.yaml says how it is made")
 
-const (
-	shards        = 3
-	recordingFile = "testdata/recorded.cbor.zst"
-)
+const shards = 3
 
 // logs holds the entries of each group, the catalog's first.
 type logs struct {
@@ -65,18 +62,28 @@ func (l *logs) wantAppliedAs(t *testing.T, released []string) {
 	}
 }
 
-func TestTheLastReleasesLogsApplyToTheSameRows(t *testing.T) {
+type recording struct {
+	Logs    logs
+	Digests []string
+}
+
+func recordingFile(release string) string { return "testdata/" + release + ".cbor.zst" }
+
+// An earlier release's log may still be on a disk, with entries that no checkpoint covers.
+func TestEachReleasesLogsApplyToTheSameRows(t *testing.T) {
 	t.Parallel()
-	var recording struct {
-		Logs    logs
-		Digests []string
-	}
 	if *record != "" {
-		recording.Logs.extend(*record)
-		recording.Digests = recording.Logs.digests(t, releasedSource(t))
+		var r recording
+		r.Logs.extend(*record)
+		r.Digests = r.Logs.digests(t, releasedSource(t))
 		packer := must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression)))
-		must(0, os.WriteFile(recordingFile, packer.EncodeAll(must(codec.Marshal(recording)), nil), 0o644))
+		must(0, os.WriteFile(recordingFile(lastRelease), packer.EncodeAll(must(codec.Marshal(r)), nil), 0o644))
 	}
-	must(0, codec.Unmarshal(must(zstd.DecodeTo(nil, must(os.ReadFile(recordingFile)))), &recording))
-	recording.Logs.wantAppliedAs(t, recording.Digests)
+	for _, release := range []string{"acafab4", lastRelease} {
+		t.Run(release, func(t *testing.T) {
+			var r recording
+			must(0, codec.Unmarshal(must(zstd.DecodeTo(nil, must(os.ReadFile(recordingFile(release))))), &r))
+			r.Logs.wantAppliedAs(t, r.Digests)
+		})
+	}
 }

@@ -1,4 +1,4 @@
-# recorded.cbor.zst holds the logs of the last release's run of this scenario, and digests of the rows that it made of them:
+# Each COMMIT.cbor.zst holds the logs of that release's run of this scenario, and digests of the rows that it made of them:
 #   changewatch bench testdata/recorded.yaml --shards 3 --keep DIR
 #   go test -run ApplyToTheSameRows -record DIR/data/server1
 duration: 130s
