@@ -217,7 +217,7 @@ func TestASalvageJoinsTheLatestCopyOfEachShard(t *testing.T) {
 }
 
 func TestASalvageOfSeveralBearsTheRuinOfOneButNoMistake(t *testing.T) {
-	r := unpackReleased(t, 2)
+	r := unpackReleased(t, releases[1])
 	ruined, sound := filepath.Join(r.dir, "server1"), filepath.Join(r.dir, "server2")
 	foreign := servertest.Start(t, 1, server.Config{Shards: 2})
 	foreign.Stop(0)

@@ -36,10 +36,10 @@ import (
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
 
-// released is a cluster as the release of an earlier format left it. testdata/format*/make say what is in it.
+// released is a cluster as an earlier release left it. testdata/format*/make say what is in it.
 type released struct {
+	oldRelease
 	t       *testing.T
-	format  int
 	dir     string
 	answers []answer
 	// addresses leads from the name of each of its servers to what stands there now.
@@ -55,22 +55,28 @@ type answer struct {
 
 var releasedNames = []string{"127.0.0.1:18711", "127.0.0.1:18712", "127.0.0.1:18713"}
 
-// lastReleased is the format of the last release, and lastUnrolled that of the last from which no upgrade rolls.
-const lastReleased, lastUnrolled = 3, 2
+// oldRelease is a directory of testdata, and the format that is stored in it.
+type oldRelease struct {
+	name   string
+	format int
+}
 
-func eachReleased(t *testing.T, test func(*testing.T, *released)) { upTo(t, lastReleased, test) }
+// releases are 0.1.0 to 0.4.0.
+var releases = []oldRelease{{"format1", 1}, {"format2", 2}, {"format3", 3}, {"format3-version2", 3}}
 
-func upTo(t *testing.T, last int, test func(*testing.T, *released)) {
+func eachReleased(t *testing.T, test func(*testing.T, *released)) { eachOf(t, releases, test) }
+
+func eachOf(t *testing.T, some []oldRelease, test func(*testing.T, *released)) {
 	t.Parallel()
-	for format := 1; format <= last; format++ {
-		t.Run(fmt.Sprint("format", format), func(t *testing.T) { test(t, unpackReleased(t, format)) })
+	for _, one := range some {
+		t.Run(one.name, func(t *testing.T) { test(t, unpackReleased(t, one)) })
 	}
 }
 
-func unpackReleased(t *testing.T, format int) *released {
+func unpackReleased(t *testing.T, of oldRelease) *released {
 	t.Parallel()
-	r := &released{t: t, format: format, dir: t.TempDir()}
-	files := tar.NewReader(must(xz.NewReader(bytes.NewReader(must(os.ReadFile(fmt.Sprintf("testdata/format%d/cluster.tar.xz", format)))))))
+	r := &released{t: t, oldRelease: of, dir: t.TempDir()}
+	files := tar.NewReader(must(xz.NewReader(bytes.NewReader(must(os.ReadFile(filepath.Join("testdata", of.name, "cluster.tar.xz")))))))
 	for header, err := files.Next(); !errors.Is(err, io.EOF); header, err = files.Next() {
 		if path := filepath.Join(r.dir, must(header, err).Name); header.Typeflag == tar.TypeDir {
 			must(0, os.Mkdir(path, 0o750))
@@ -82,7 +88,7 @@ func unpackReleased(t *testing.T, format int) *released {
 		var a answer
 		must(0, json.Unmarshal(line, &a))
 		dropEstimates(a.Response)
-		expectNews(a.Response)
+		r.expectNews(a.Response)
 		r.answers = append(r.answers, a)
 	}
 	for _, a := range r.answers { // the open event's earlier round shows its latest suspects
@@ -114,7 +120,7 @@ func dropEstimates(response map[string]any) {
 }
 
 // expectNews edits an earlier release's answer where this one's must differ: no prober has called it, and its alerts name the window that was open.
-func expectNews(response map[string]any) {
+func (r *released) expectNews(response map[string]any) {
 	vps, _ := response["vantage_points"].([]any)
 	for _, vp := range vps {
 		if vp, _ := vp.(map[string]any); vp["version"] != nil {
@@ -123,7 +129,7 @@ func expectNews(response map[string]any) {
 	}
 	alerts, _ := response["alerts"].([]any)
 	for _, a := range alerts {
-		if a := a.(map[string]any); a["details"] != nil {
+		if a := a.(map[string]any); a["details"] != nil && r.oldRelease != releases[3] {
 			a["details"] = fmt.Sprint(a["details"], "\nPlanned work that is not known to explain it: CHG-1")
 		}
 	}
@@ -192,7 +198,7 @@ func (a answer) askAgain(t *testing.T, address string) (response map[string]any)
 		}
 		return must(true, json.NewDecoder(res.Body).Decode(&response))
 	})
-	dropSilentSites(response)
+	dropSilentSites(response, asOf(a.Response))
 	if token, _ := response["next_page_token"].(string); token != "" {
 		var request map[string]any
 		must(0, json.Unmarshal(a.Request, &request))
@@ -208,11 +214,12 @@ func (a answer) askAgain(t *testing.T, address string) (response map[string]any)
 }
 
 // dropSilentSites takes out the alerts that the absent probers raise if a test lasts over a minute, each with the one notice that it owes.
-func dropSilentSites(response map[string]any) {
+func dropSilentSites(response map[string]any, since time.Time) {
 	alerts, _ := response["alerts"].([]any)
 	for i, a := range slices.Backward(alerts) {
 		description, _ := a.(map[string]any)["description"].(map[string]any)
-		if e, _ := description["event"].(map[string]any); e["id"] != "0" {
+		opened, _ := time.Parse(time.RFC3339, fmt.Sprint(a.(map[string]any)["opened_at"]))
+		if e, _ := description["event"].(map[string]any); e["id"] != "0" || opened.Before(since) {
 			continue
 		}
 		alerts = slices.Delete(alerts, i, i+1)
@@ -346,6 +353,12 @@ func formatOf(dir string) int {
 
 func TestAnEarlierReleasesDirectoriesOpenWhole(t *testing.T) { eachReleased(t, directoriesOpenWhole) }
 
+func TestTheLastReleasesDirectoriesOpenWholeAfterACleanStop(t *testing.T) {
+	r := unpackReleased(t, releases[len(releases)-1])
+	r.dir = filepath.Join(r.dir, "stopped")
+	directoriesOpenWhole(t, r)
+}
+
 func directoriesOpenWhole(t *testing.T, r *released) {
 	c := r.plan()
 	for range 2 { // the second time, entries of this build follow the release's
@@ -370,7 +383,7 @@ func TestAnEarlierReleasesBackupRestoresWhole(t *testing.T) {
 }
 
 func TestARollingUpgradeIsRefusedAndCanBeTakenBackOrFinished(t *testing.T) {
-	upTo(t, lastUnrolled, rollingUpgradeIsRefused)
+	eachOf(t, releases[:2], rollingUpgradeIsRefused)
 }
 
 func rollingUpgradeIsRefused(t *testing.T, r *released) {
@@ -409,7 +422,7 @@ func rollingUpgradeIsRefused(t *testing.T, r *released) {
 }
 
 func TestResultsThatWereSpooledAtAnUpgradeAreSaved(t *testing.T) {
-	r := unpackReleased(t, 2)
+	r := unpackReleased(t, releases[1])
 	c := r.plan()
 	for i := range 3 {
 		c.Run(i)
