@@ -52,3 +52,20 @@ None is logged or stored. A server of 0.3.0 that passes such a message on drops 
 | `EarlierRuns` | It vouches only for the run that it last knew, as ever. After a run that was cut short, the asker waits for the third server | `TestAWitnessThatTellsNoEarlierRunsVouchesForNoMore` |
 | A fork's `Level` | The fork is empty, and changes nothing. Each shard must prove for itself that the ways are equally long | Run once: the release's `Forks.Add` finds no news in one |
 | `Unrationed`, in a report of loss | Its shard's replies [clear no link](bugs/rations-pass-for-loss.md) | `TestReportsOfTheLastReleaseClearNoLossyLink` |
+
+## From 0.4.0 on, only the last release shares a cluster
+
+Every fix of 0.4.0 had two live forms: one for a cluster that still has a server of 0.3.0, and one for afterwards. A third version would have made three.
+
+| Option | Verdict |
+|---|---|
+| Keep rolling from every release of format 3 | Each release adds a branch for ever, and only the last pair is tested |
+| A new protocol number | It refuses 0.4.0 too, so nothing would roll |
+| Run under version 1 until the leader logs 2, but propose nothing | Every proposer needs the gate that was to be deleted |
+| **Hold a disk of version 1, like one of an earlier format, until every server has shown a later build** | Chosen. It then goes on at `roster.OldestVersion`, so no live code meets version 1 |
+
+A server on hold makes no report, so its questions now carry its build's latest version. It writes nothing, and can go back. An empty server neither joins nor founds beside 0.3.0, and a restore begins at version 2.
+`TestAnUpgradeThatSkipsAReleaseIsRefusedUntilEveryServerHasIt` covers the refusal, with `--trust-disk` too.
+
+Branches on how an entry *applies* stay: a disk of 0.3.0 has entries that no checkpoint covers. The recorded logs of both releases guard those.
+The directories of 0.4.0 are kept as a kill and as a clean stop left them. Its record had an alert of silent probers, which the test used to drop from every answer. It now drops only those that open during the test.

@@ -49,7 +49,7 @@ func Restore(cfg Config, backup io.Reader) error {
 	if err != nil {
 		return err
 	}
-	founders.Version, founders.GrownFrom = header.Version, header.FirstShards
+	founders.Version, founders.GrownFrom = max(header.Version, roster.OldestVersion), header.FirstShards
 	for _, loss := range header.Losses {
 		founders = founders.WithLoss(loss.Inherited())
 	}

@@ -95,9 +95,7 @@ func (n *Node) serve(receive func(*bufio.Reader) error) http.HandlerFunc {
 func (n *Node) dispatch(c *core.Node, packet *core.Packet) {
 	p := &parcel{Packet: packet}
 	if packet.Report != nil && n.cfg.Clock != nil {
-		if p.Wall = n.cfg.Clock.Wall(); n.Version() >= roster.SecondVersion {
-			p.Reached = n.cfg.Clock.Reached()
-		}
+		p.Wall, p.Reached = n.cfg.Clock.Wall(), n.cfg.Clock.Reached()
 	}
 	n.linkFor(packet, n.way(c.Name(packet.To)).Via).send(p)
 }

@@ -8,13 +8,11 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/link"
 )
 
 func (r *replicas) tendClock() {
-	r.clock.KeepRate(r.node.Version() < roster.SecondVersion)
 	r.clock.Tend(len(r.node.Status().Servers) == 1)
 }
 

@@ -9,8 +9,6 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
-
-	"changewatch.dev/changewatch/internal/replica/roster"
 )
 
 // marks ties every cursor and page token to the cluster that gave it out. They hold counters,
@@ -32,10 +30,8 @@ func (m marks) own() string {
 	if id == 0 {
 		return ""
 	}
-	if m.replicas.node.Version() > roster.FirstVersion {
-		for _, loss := range m.replicas.node.Losses() {
-			id += loss.Members.Index
-		}
+	for _, loss := range m.replicas.node.Losses() {
+		id += loss.Members.Index
 	}
 	return strconv.FormatUint(id, 36)
 }

@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/internal/replica"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/link"
@@ -187,7 +186,7 @@ func outcomeOf[Outcome any](ctx context.Context, p *replica.Proposal) (out Outco
 // Commit adds an entry to the catalog, wherever its leader is. The leader sets its Now.
 // It is applied once at most. After an error it still may be, but before any that is committed later.
 func (s *Server) Commit(ctx context.Context, e *catalog.Entry) (*catalog.Outcome, error) {
-	e.Guard, e.Wants = listsync.Guard(ctx), s.Node().Version() >= roster.SecondVersion
+	e.Guard, e.Wants = listsync.Guard(ctx), true
 	out, err := writeAtLeader(ctx, s, &s.replicas.catalog.member, commitCatalog, s.commitCatalogHere, e)
 	if err != nil {
 		return nil, err

@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/server/link"
 )
 
@@ -17,7 +16,7 @@ const relaySync link.Method[probe.SyncRequest, probe.SyncReply] = PeerPath + "Sy
 func (s *Server) serveProber(ctx context.Context, req *probe.SyncRequest) (reply *probe.SyncReply, err error) {
 	sh := s.replicas.shards.At(s.ShardOf(req.VP))
 	leader, known := sh.group.Leader()
-	if known && leader != s.cfg.Advertise && slices.Contains(req.Unreached, leader) && s.Node().Version() >= roster.SecondVersion {
+	if known && leader != s.cfg.Advertise && slices.Contains(req.Unreached, leader) {
 		reply, err = s.relay(ctx, sh, leader, req)
 	} else {
 		reply, err = s.sync(ctx, req)

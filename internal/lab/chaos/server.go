@@ -36,8 +36,8 @@ type server struct {
 	removed   bool
 	buried    bool // it never starts again
 	clockStep time.Duration
-	// installed is the latest cluster version of its build.
-	installed, newestInstalled int
+	// installed is the latest cluster version of its build, and oldest the earliest that it can work under.
+	installed, newestInstalled, oldest int
 	// slow is what package reach would make of its distance, or of its drag, which is added to each sync.
 	slow bool
 	drag time.Duration
@@ -109,7 +109,7 @@ func (s *server) start() {
 	l.clock = lease.NewClock(dawn.Add(sim.now+s.clockStep), l.mono())
 	l.node, err = core.Open(core.Config{
 		Name: s.name, Peers: peers, Shards: sim.firstShards, Replicas: sim.replicas, Seed: sim.rand.Uint64(), Limits: sim.limits, Log: s.logger(),
-		JoinOnly: sim.keyAges && len(sim.logs[roster.Catalog].leaders) > 0, LatestVersion: s.installed,
+		JoinOnly: sim.keyAges && len(sim.logs[roster.Catalog].leaders) > 0, OldestVersion: s.oldest, LatestVersion: s.installed,
 	}, s.disk)
 	if err != nil && saved.Version > s.installed {
 		s.refuse(err)

@@ -14,7 +14,7 @@ import (
 type hold struct {
 	genesis *roster.Genesis
 	catalog *roster.Members
-	// outdated are, for a disk of an earlier format, the servers that may still run the release which wrote it.
+	// outdated are, for a disk of an earlier format or of too early a cluster version, the servers that may still run the release which wrote it.
 	outdated []roster.ID
 	// strangers are the peers that the disk has never heard of. They may be the cluster that it does not belong to.
 	strangers []roster.ID
@@ -49,11 +49,10 @@ func (n *Node) resume(saved *store.Server) error {
 			h.strangers = append(h.strangers, id)
 		}
 	}
-	if saved.Format == store.Format && len(h.strangers) == 0 {
-		return n.begin(saved.Genesis)
-	}
-	if saved.Format < store.Format {
+	if saved.Format < store.Format || n.version < n.cfg.OldestVersion {
 		h.outdated = others(h.catalog.Roster)
+	} else if len(h.strangers) == 0 {
+		return n.begin(saved.Genesis)
 	}
 	n.hold = h
 	n.meet(h.catalog.Roster)
@@ -64,8 +63,10 @@ func (n *Node) resume(saved *store.Server) error {
 // weigh notes what a packet shows, if it is not from another cluster.
 func (n *Node) weigh(packet *Packet) {
 	h := n.hold
-	h.outdated, h.strangers = without(h.outdated, packet.From), without(h.strangers, packet.From)
-	if packet.Cluster != 0 && packet.Report != nil { // the cluster runs this release already
+	if h.strangers = without(h.strangers, packet.From); packet.follows() >= n.cfg.OldestVersion {
+		h.outdated = without(h.outdated, packet.From)
+	}
+	if packet.Cluster != 0 && packet.Report != nil && packet.Version >= n.cfg.OldestVersion { // the cluster is past that already
 		h.outdated = nil
 	}
 	if packet.Cluster != 0 && (packet.claims() || slices.Contains(n.founders.Staying(), packet.From)) {
@@ -74,10 +75,10 @@ func (n *Node) weigh(packet *Packet) {
 	n.endHold()
 }
 
-// endHold stores this build's format before any group can write in it.
+// endHold stores this build's format, and a version that it can work under, before any group can write.
 func (n *Node) endHold() {
 	if h := n.hold; !h.ending && len(h.outdated)+len(h.strangers) == 0 {
-		h.ending = true
+		h.ending, n.version = true, max(n.version, n.cfg.OldestVersion)
 		n.write(n.record().Write, func() {
 			n.hold = nil
 			must(n.begin(h.genesis))

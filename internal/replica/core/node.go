@@ -37,8 +37,8 @@ type Config struct {
 	Peers map[string]string
 	// Shards and Replicas are used only when the cluster is founded.
 	Shards, Replicas int
-	// LatestVersion is the latest cluster version that this build can follow.
-	LatestVersion int
+	// This build can work under the cluster versions from OldestVersion to LatestVersion.
+	OldestVersion, LatestVersion int
 	// Founded, if set, is called when this server has founded a cluster.
 	Founded func(members []roster.ID)
 	// JoinOnly keeps an empty server from founding a cluster.

@@ -26,6 +26,8 @@ type Packet struct {
 	Catalog *roster.Members `cbor:"8,keyasint,omitempty"`
 	// Version is the latest cluster version that the sender knows of.
 	Version int `cbor:"9,keyasint"`
+	// LatestVersion comes with Ask, since a server on hold makes no Report. Release 0.4.0 does not send it.
+	LatestVersion int `cbor:"10,keyasint,omitempty"`
 	// Lane is 0 for small and urgent packets, and 1 + the group for log entries.
 	// Packets of one lane should stay in order, and should not wait for those of another.
 	Lane int `cbor:"-"`
@@ -208,7 +210,14 @@ func (n *Node) admit(packet *Packet) *peer {
 	if from = n.peer(packet.From); from == nil {
 		return nil
 	}
-	if from.misfit = ""; n.hold != nil {
+	if n.tooEarly(packet) {
+		n.setMisfit(from, tooEarlyAdvice)
+		return nil
+	}
+	if packet.follows() >= n.cfg.OldestVersion {
+		from.misfit = ""
+	}
+	if n.hold != nil {
 		n.weigh(packet)
 		return nil
 	}

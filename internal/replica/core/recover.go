@@ -136,7 +136,7 @@ func (n *Node) askAll() {
 	for _, p := range n.peers {
 		// One that heard of this run, and was not waited for, would later seem to share its history.
 		if !n.ignored(p) || n.awaited(p) || n.hold != nil || n.Roster().Has(p.id) || p.report != nil {
-			n.send(p.id, Packet{Ask: true, Catalog: n.catalog()})
+			n.send(p.id, Packet{Ask: true, Catalog: n.catalog(), LatestVersion: n.cfg.LatestVersion})
 		}
 	}
 }

@@ -18,6 +18,23 @@ func CheckVersion(what string, version, latest int) error {
 	return nil
 }
 
+const tooEarlyAdvice = "runs a release, or is in a cluster, from before 0.4.0, so a rolling upgrade is refused. " +
+	"Upgrade every server to 0.4.0 first. Or stop them all, and then start the new release on all of them."
+
+// follows returns a version that the sender's build is known to follow.
+func (p *Packet) follows() int {
+	if p.Report != nil {
+		return p.Report.LatestVersion
+	}
+	return max(p.Version, p.LatestVersion)
+}
+
+// tooEarly reports whether a packet shows that this build cannot work beside its sender, or join the sender's cluster.
+func (n *Node) tooEarly(p *Packet) bool {
+	joining := n.Genesis() == nil && p.Cluster != 0
+	return p.Report != nil && (p.follows() < n.cfg.OldestVersion || joining && p.Version < n.cfg.OldestVersion)
+}
+
 // Version returns the latest cluster version that is known to have been logged. Its rules may be used from now on.
 func (n *Node) Version() int { return n.version }
 

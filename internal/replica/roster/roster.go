@@ -74,6 +74,8 @@ const (
 
 	// LatestVersion is the latest that this build can follow.
 	LatestVersion = iota
+	// OldestVersion is the earliest that it can work under. It applies the entries of earlier ones, and logs none.
+	OldestVersion = SecondVersion
 )
 
 const leftKept = 64

@@ -41,7 +41,6 @@ type Clock struct {
 	cluster *lease.Clock
 	// set means that cluster has been given a time. Until then the earliest wall clock heard of stands in.
 	set, lone atomic.Bool
-	fullRate  atomic.Bool
 
 	mu sync.Mutex
 	// own is never above first, the offset at the start, since one bad time source can set all wall clocks ahead at once.
@@ -205,9 +204,6 @@ func (c *Clock) Leads() {
 	c.unproven, c.agreed = false, nil
 }
 
-// KeepRate says whether it must not run slow, since some member would neither do so nor pull it along.
-func (c *Clock) KeepRate(keep bool) { c.fullRate.Store(keep) }
-
 // Tend reads the wall clock. Call it at the start, and every second or so.
 func (c *Clock) Tend(lone bool) {
 	c.mu.Lock()
@@ -229,7 +225,7 @@ func (c *Clock) Tend(lone bool) {
 	}
 	off := wall.Sub(c.cluster.Now(r.at))
 	// Any member whose wall clock disagrees pulls the rest along. So the cluster's runs slow only while all find it ahead.
-	c.cluster.Slow(c.mono(), off < -slowBeyond && !c.fullRate.Load())
+	c.cluster.Slow(c.mono(), off < -slowBeyond)
 	wrong := c.set.Load() && off.Abs() > wrongBy
 	if wrong && !c.wrong {
 		c.log.Warn("this server's wall clock differs from the cluster's, and is not followed", "ahead", off.Round(time.Second))

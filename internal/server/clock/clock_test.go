@@ -214,15 +214,3 @@ func TestItRunsSlowOnlyWhileEveryWallClockIsBehind(t *testing.T) {
 		}
 	}
 }
-
-func TestItKeepsItsRateBesideAnEarlierRelease(t *testing.T) {
-	now := new(time.Duration)
-	m := start(now, 0)
-	m.Witness(route.TimeOf(dawn.Add(time.Hour)))
-	for m.KeepRate(true); *now < time.Hour; *now += time.Minute {
-		m.Tend(false)
-	}
-	if m.error() != time.Hour {
-		t.Errorf("it is %v ahead", m.error())
-	}
-}

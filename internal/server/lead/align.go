@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
@@ -169,12 +168,6 @@ func (l *Leader) align(e *shard.Entry) (upTo uint64, lists *shard.Lists) {
 	if len(lacking) > 0 {
 		e.AddVPs = slices.DeleteFunc(e.AddVPs, func(name route.VP) bool { return !n.roll.Common[name] })
 	}
-	if !l.state.Follows(roster.SecondVersion) && l.cfg.Version < roster.SecondVersion && !n.wants {
-		if behind {
-			e.Tracking = l.commonFor(names, lacking)
-		}
-		return math.MaxUint64, nil
-	}
 	if lost > l.state.LostAt() {
 		e.Lost = lost
 	}
@@ -268,21 +261,6 @@ func (n *news) addExceptions(lists *shard.Lists, name route.VP, rolled *shard.Li
 			lists.Remove(name, dest)
 		}
 	}
-}
-
-// commonFor stands in for the lists before the second cluster version. It acts ahead of the edits, so it leaves out
-// the vantage points that those will welcome back.
-func (l *Leader) commonFor(names []route.VP, lacking []*edit.Edit) *shard.Tracking {
-	n := &l.tray.news
-	takers := slices.DeleteFunc(slices.Clone(names), func(name route.VP) bool {
-		welcomes := func(e *edit.Edit) bool { return slices.Contains(e.AddVPs, name) && slices.Contains(e.Removed, name) }
-		vp := l.state.VP(name)
-		return !n.roll.Common[name] || (vp == nil || vp.Routes.Tracked().IsEmpty()) && slices.ContainsFunc(lacking, welcomes)
-	})
-	if len(takers) == 0 || len(n.common) == 0 {
-		return nil
-	}
-	return &shard.Tracking{VPs: takers, Add: n.common}
 }
 
 // forgottenEdit stands in for the removals that the catalog no longer keeps.

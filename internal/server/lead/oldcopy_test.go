@@ -3,7 +3,6 @@ package lead
 import (
 	"testing"
 
-	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/replica/roster"
@@ -168,33 +167,6 @@ func afterABetterCopy(t *testing.T, add func(*follower)) *follower {
 
 func TestABetterCopyAtASecondLossLosesADestinationThatWasRemoved(t *testing.T) {
 	afterABetterCopy(t, func(f *follower) { f.list(byHand, []route.VP{"a"}, 2) }).wantAt("a", 1)
-}
-
-func TestBeforeTheUpgradeEndsAVantagePointThatWasSetAgainGetsTheWholeList(t *testing.T) {
-	f, vps := newFollower(t), []route.VP{"a"}
-	round := func() {
-		l := Unplanned(Config{Plan: plan.Config{Shard: f.index, Shards: 2}, Term: 1, Version: roster.FirstVersion}, f.State, Now{Time: start})
-		l.Brief(f.catalog)
-		e := l.Open(Now{start, lease.Mono(1 << 40)}, nil).Entry
-		e.Version = roster.FirstVersion
-		f.Do(e, f.rows)
-		f.catalog.Do(&catalog.Entry{Swap: l.Roll()})
-	}
-	enrol := func(e edit.Edit) {
-		f.catalog.Do(&catalog.Entry{Now: start, Edit: &e, Rules: &catalog.RuleChange{VPs: vps, Removed: new(e.RemoveVPs != nil)}})
-	}
-	enrol(edit.Edit{AddVPs: vps})
-	f.list(catalog.Entry{}, nil, 1, 2)
-	enrol(edit.Edit{RemoveVPs: vps})
-	copied := f.catalog.Edits()
-	f.list(catalog.Entry{}, nil, -1)
-	f.list(catalog.Entry{}, nil, 1)
-	enrol(edit.Edit{AddVPs: vps})
-	round()
-	f.State, f.rows = shard.NewInMemory()
-	f.Do(&shard.Entry{Now: start, Version: roster.FirstVersion, Edits: copied}, f.rows)
-	round()
-	f.wantAt("a", 1, 2)
 }
 
 func TestAListRemovesARowThatAnOldCopyHadAsAnImport(t *testing.T) {
