@@ -60,6 +60,8 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 ## Probing
 
 - [How a trace decides what to send](tracing.md)
+- [Addresses that many routers share](shared-addresses.md)
+- [A destination that only drops pings, and a host with two uplinks](another-way.md)
 - [Where a route ends, and when silence is the prober's own](route-ends.md)
 - [Silence that a rate limit caused](rationed-silence.md)
 - [One prober at a time, and one clock](lease-and-clock.md)

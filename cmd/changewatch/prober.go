@@ -37,7 +37,7 @@ type proberCmd struct {
 
 	Raw       bool     `required:"" xor:"network" group:"Network" help:"Send real packets to the real network. Needs Linux and CAP_NET_RAW."`
 	Tunnel    string   `required:"" xor:"network,interface" group:"Network" placeholder:"HOST:PORT" help:"Send packets to a simulator instead."`
-	Source    []string `group:"Network" placeholder:"ADDRESS" help:"Source addresses, one of each IP version at most. With --raw the default is the host's own."`
+	Source    []string `group:"Network" placeholder:"ADDRESS" help:"Source addresses, one of each IP version at most. With --raw the default is those that the host uses at the time."`
 	Interface string   `xor:"interface" group:"Network" placeholder:"NAME" help:"Send and listen on this interface only."`
 
 	Protocol  packet.Protocol `group:"Probes" default:"icmp" help:"icmp, udp or tcp."`
@@ -109,10 +109,10 @@ func (c *proberCmd) Run(ctx context.Context) error {
 		return err
 	}
 	go identity.Keep(ctx)
-	leader, about := link.NewProber(c.Servers, identity.Net), probe.About{Release: server.Version(), V4: o.Source.V4, V6: o.Source.V6}
+	leader, release := link.NewProber(c.Servers, identity.Net), server.Version()
 	leader.Members = members
 	o.Sync = func(ctx context.Context, req *probe.SyncRequest) (*probe.SyncReply, error) {
-		req.About = about
+		req.About.Release = release
 		return leader.Sync(ctx, req)
 	}
 	return prober.Run(ctx, o)

@@ -21,6 +21,9 @@ type budget struct {
 	// They may all leave at once, so the most of them, mostHeld, count as sent in this second.
 	held     []holding
 	mostHeld int
+	// meanHeld is the mean of mostHeld over some heldMemory, as of weighed, since it was last zero.
+	meanHeld float64
+	weighed  lease.Mono
 }
 
 // holding is a count of packets that have been sent and have not left. It stands until the next.
@@ -51,7 +54,7 @@ func (b *budget) allows(now lease.Mono, perSecond int) bool {
 }
 
 // hold notes how many packets wait in the host.
-func (b *budget) hold(now lease.Mono, packets int) {
+func (b *budget) hold(now lease.Mono, packets, perSecond int) {
 	if n := len(b.held); n > 0 && b.held[n-1].until == 0 {
 		b.held[n-1].until = now
 	}
@@ -62,6 +65,24 @@ func (b *budget) hold(now lease.Mono, packets int) {
 	for _, h := range b.held {
 		b.mostHeld = max(b.mostHeld, h.packets)
 	}
+	if b.mostHeld == 0 {
+		b.meanHeld = 0
+	}
+	allowed, _ := usable(perSecond)
+	b.meanHeld += (float64(min(b.mostHeld, allowed)) - b.meanHeld) * min(float64(now-b.weighed)/float64(heldMemory), 1)
+	b.weighed = now
+}
+
+// heldMemory is a few times as long as Linux keeps packets for a next hop, so that the rhythm of their dropping evens out.
+const heldMemory = 10 * time.Second
+
+// withheld returns the part of the budget that such packets have lately taken, unless it is slight.
+func (b *budget) withheld(perSecond int) int {
+	const slight = 10
+	if slight*b.meanHeld < float64(perSecond) {
+		return 0
+	}
+	return int(b.meanHeld)
 }
 
 // crowded reports whether more packets wait in the host than the budget, or a socket's buffer, can spare.

@@ -175,6 +175,17 @@ func (c *Core) Unsent(now lease.Mono, why error) {
 	}
 }
 
+// SetSource says where probes come from now. They may leave by other routers, and those under way may get no reply.
+func (c *Core) SetSource(now lease.Mono, source packet.Source) {
+	for _, addr := range []route.Addr{source.V4, source.V6} {
+		if addr.Answers() && addr != c.cfg.Source.For(addr) {
+			*c.sight.side(addr), c.doorstep = side{cutAt: now}, doorstep{}
+			c.abandon(func(j *job) bool { return c.sight.side(j.order.Dest) == c.sight.side(addr) })
+		}
+	}
+	c.cfg.Source = source
+}
+
 // SetSourceFault says why replies cannot come to a source address, or with nil that they can.
 func (c *Core) SetSourceFault(now lease.Mono, source route.Addr, why error) {
 	side := c.sight.side(source)

@@ -21,8 +21,10 @@ type job struct {
 	tracer *tracer
 	// reflow takes over from the tracer if its trace needs the evidence of other flows.
 	reflow *reflow
-	// sibling is set once its trace has waited for that test.
+	// sibling and knock are set once its trace has waited for those tests. syn makes a Check's probes TCP.
 	sibling *siblingTest
+	knock   *knockTest
+	syn     bool
 	// then, if set, is told who answered a Check when that ends.
 	then func(route.Addr)
 	hop  route.Addr
@@ -124,6 +126,20 @@ func (c *Core) start(now lease.Mono, o probe.Order) *job {
 	return j
 }
 
+// aside starts a Check for j's sake, and stirs j when the last of those that are pending has ended.
+func (c *Core) aside(now lease.Mono, j *job, o probe.Order, pending *int, read func(route.Addr)) *job {
+	own, serial := c.start(now, o), j.serial
+	*pending++
+	own.then = func(hop route.Addr) {
+		read(hop)
+		if *pending--; *pending == 0 && j.serial == serial {
+			c.stir(j)
+		}
+	}
+	c.makeReady(own)
+	return own
+}
+
 // launch takes the packet that j wants.
 func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 	j.sent++
@@ -140,7 +156,7 @@ func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 	default:
 		f.slot, j.awaiting = min(j.order.TTLs[j.sent-1], route.MaxHops), true
 	}
-	return packet.Probe{Dest: f.dest, TTL: f.ttl(), ID: c.flights.add(f), Variant: f.variant, Ping: ping}
+	return packet.Probe{Dest: f.dest, TTL: f.ttl(), ID: c.flights.add(f), Variant: f.variant, Ping: ping, Syn: j.syn}
 }
 
 func (c *Core) stir(j *job) {
@@ -192,7 +208,7 @@ func (c *Core) advance(now lease.Mono, j *job) {
 			c.giveUp(j)
 			return
 		}
-		if c.awaitsSibling(now, j) {
+		if c.awaitsSibling(now, j) || c.awaitsKnock(now, j) {
 			return
 		}
 		c.refusals.lend(t, now)

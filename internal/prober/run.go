@@ -128,12 +128,17 @@ func (p *process) loop(ctx context.Context) {
 	}
 }
 
-// checkSources notices a lost address well before a trace could take the silence for a black hole.
+// checkSources notices a lost or replaced address well before a trace could take the silence for a black hole.
 func (p *process) checkSources() {
 	if p.now()-p.checked < darkSpan/3 {
 		return
 	}
 	p.checked = p.now()
+	if source := p.Conn.Follow(p.Source); source != p.Source {
+		p.Log.Info("the host has taken to another source address", "v4", source.V4, "v6", source.V6)
+		p.Source = source
+		p.core.SetSource(p.checked, source)
+	}
 	for _, source := range []route.Addr{p.Source.V4, p.Source.V6} {
 		if source.Answers() {
 			p.core.SetSourceFault(p.checked, source, p.Conn.Holds(source))

@@ -73,6 +73,8 @@ func (s *site) Stalled(route.Addr) bool { return false }
 
 func (s *site) Holds(route.Addr) error { return nil }
 
+func (s *site) Follow(source packet.Source) packet.Source { return source }
+
 func (s *site) Close() error { return nil }
 
 // sync hangs for a second while the cluster is down, as a call to a paused leader does.

@@ -66,16 +66,9 @@ func (c *Core) awaitsSibling(now lease.Mono, j *job) bool {
 	if !sibling.Answers() || !c.permitted(sibling) {
 		return false
 	}
-	test, serial := &siblingTest{pending: 1 + siblingChecks}, j.serial
+	test = &siblingTest{}
 	check := func(read func(route.Addr), ttls ...uint8) {
-		own := c.start(now, testOrder(sibling, ttls...))
-		own.then = func(hop route.Addr) {
-			read(hop)
-			if test.pending--; test.pending == 0 && j.serial == serial {
-				c.stir(j)
-			}
-		}
-		c.makeReady(own)
+		c.aside(now, j, testOrder(sibling, ttls...), &test.pending, read)
 	}
 	router := t.hops[t.last].addr
 	check(func(hop route.Addr) { test.sameRouter = hop == router }, uint8(t.last), uint8(t.last))

@@ -1,6 +1,7 @@
 package prober
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,36 @@ import (
 func TestADeadGatewayLeavesOtherPathsTheirShareOfTheBudget(t *testing.T) { loseGateway(t, false, 2) }
 
 func TestADeadGatewayOfSeveralLeavesOtherPathsTheirShare(t *testing.T) { loseGateway(t, true, 2) }
+
+// Two packets in three wait 3 s in the host, which cannot say beforehand which.
+func TestAProberSaysHowMuchOfItsBudgetWaitingPacketsTake(t *testing.T) {
+	w, last := warmWorld(t), 0
+	var queued []sentProbe
+	for began := w.now; w.now < began+40*time.Second; w.sent = nil {
+		w.checks(9, probe.Watch, 1)
+		w.core.Held(w.now+DefaultStep, len(queued))
+		w.step()
+		queued = slices.DeleteFunc(queued, func(p sentProbe) bool { return w.now-p.at >= 3*time.Second })
+		for _, p := range w.sent {
+			if w.rand.IntN(3) > 0 {
+				queued = append(queued, p)
+			}
+			if w.now > began+30*time.Second {
+				last++
+			}
+		}
+	}
+	if left, rate := probe.DefaultBudget-w.core.Request(w.now).Withheld, last/10; left > rate*5/4 || left < rate*3/4 {
+		t.Errorf("it sends %d packets a second, and says that it can send %d", rate, left)
+	}
+	for range 2 * time.Second / DefaultStep {
+		w.core.Held(w.now, 0)
+		w.step()
+	}
+	if withheld := w.core.Request(w.now).Withheld; withheld != 0 {
+		t.Errorf("%d are still withheld", withheld)
+	}
+}
 
 // The host keeps the packets for a dead gateway for 3 s, and then drops them. When it is back they all leave at once.
 // Of a multipath route it cannot say which gateway a packet will take, until one that it was asked about has waited.

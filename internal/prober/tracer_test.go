@@ -3,6 +3,7 @@ package prober
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,8 +69,12 @@ func TestRoutes(t *testing.T) {
 				t.Errorf("got %v (mixed %t), want %v", got.Route, got.Mixed, c.truth)
 			}
 			t.Logf("%d probes, %v", got.probes, got.took)
-			if got.probes > c.probes {
-				t.Errorf("took %d probes, want %d at most", got.probes, c.probes)
+			allowed, syns := 0, len(slices.DeleteFunc(slices.Clone(w.sent), func(p sentProbe) bool { return !p.Syn }))
+			if strings.HasPrefix(c.name, "destination lost") {
+				allowed = 2
+			}
+			if got.probes-syns > c.probes || syns != allowed {
+				t.Errorf("took %d probes and %d SYNs, want %d at most and %d", got.probes-syns, syns, c.probes, allowed)
 			}
 			for i, hop := range got.Route.Hops {
 				probed := slices.ContainsFunc(w.sent, func(p sentProbe) bool { return int(p.TTL) == i+1 })

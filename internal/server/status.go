@@ -170,7 +170,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 	v.describeServers(res)
 	v.describeShards(res)
 	res.Problems = append(res.Problems, s.crowdedShard(v.censuses)...)
-	summarise(s.vantagePoints(v), res)
+	v.summarise(s.vantagePoints(v), res)
 	return res, nil
 }
 
@@ -216,7 +216,7 @@ func (v *survey) describeShards(res *api.GetStatusResponse) {
 }
 
 // summarise adds up the vantage points.
-func summarise(vps []*api.VantagePoint, res *api.GetStatusResponse) {
+func (v *survey) summarise(vps []*api.VantagePoint, res *api.GetStatusResponse) {
 	const mostNamed = 5
 	troubled := 0
 	for _, vp := range vps {
@@ -227,9 +227,10 @@ func summarise(vps []*api.VantagePoint, res *api.GetStatusResponse) {
 		if vp.GetOnline() {
 			res.VantagePointsOnline++
 		}
-		res.DiscoveryLeftS = max(res.DiscoveryLeftS, plan.DiscoveryTime(int(vp.GetPaths()), int(vp.GetUnroutedPaths()), int(vp.GetBudget())).Seconds())
+		rate := v.probersOf(int(vp.GetShard()))[route.VP(vp.GetName())].Rate(int(vp.GetBudget()))
+		res.DiscoveryLeftS = max(res.DiscoveryLeftS, plan.DiscoveryTime(int(vp.GetPaths()), int(vp.GetUnroutedPaths()), rate).Seconds())
 		if res.GetStrategy() == lead.OwnStrategy {
-			res.RecheckBoundS = max(res.RecheckBoundS, plan.RecheckBound(int(vp.GetPaths()), int(vp.GetBudget())).Seconds())
+			res.RecheckBoundS = max(res.RecheckBoundS, plan.RecheckBound(int(vp.GetPaths()), rate).Seconds())
 		}
 		if vp.GetProblem() != "" {
 			if troubled++; troubled <= mostNamed {
@@ -258,10 +259,7 @@ func (s *Server) vantagePoints(v *survey) (vps []*api.VantagePoint) {
 		if census == nil {
 			continue
 		}
-		var probers map[route.VP]lead.Prober
-		if leader := v.servers[v.node.Groups[replica.Shard(index)].Leader]; leader != nil {
-			probers = leader.Probers
-		}
+		probers := v.probersOf(index)
 		for _, vp := range census.VPs {
 			settings, policy, prober := v.rules.VPs[vp.Name], v.rules.Policy(vp.Name, s.cfg.Budget), probers[vp.Name]
 			if settings.Removed && vp.Paths == 0 {
@@ -284,6 +282,14 @@ func (s *Server) vantagePoints(v *survey) (vps []*api.VantagePoint) {
 	return vps
 }
 
+// probersOf returns what a shard's leader knows of probers, if it has answered.
+func (v *survey) probersOf(index int) map[route.VP]lead.Prober {
+	if leader := v.servers[v.node.Groups[replica.Shard(index)].Leader]; leader != nil {
+		return leader.Probers
+	}
+	return nil
+}
+
 func (v *survey) problem(vp query.CensusVP, prober lead.Prober) string {
 	switch {
 	case v.rules.VPs[vp.Name].Removed:
@@ -296,6 +302,8 @@ func (v *survey) problem(vp query.CensusVP, prober lead.Prober) string {
 		return fmt.Sprintf("it has not been heard for %v", v.asOf.Sub(vp.Heard).Round(time.Second))
 	case prober.Problem != "":
 		return prober.Problem
+	case prober.Withheld > 0:
+		return fmt.Sprintf("it sends %d probes a second fewer than its budget, since others wait in its host for a next hop that does not answer", prober.Withheld)
 	case v.asOf.Sub(prober.Rival) < shard.UnheardAfter && prober.Rival != 0:
 		return "a second prober is asking to run under the same name"
 	case vp.Paths == 0 && len(v.node.Losses) > 0:

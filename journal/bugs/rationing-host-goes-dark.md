@@ -15,4 +15,4 @@ The same story then had no dark path in 3 runs of 3, and other hosts that really
 
 **Cost.** Four or five probes for each such trace. A host that dies beside a rationing one, behind the same router, reads as a gap. That was already so once the ration had been learnt.
 
-**What remains.** If other sources take all of a host's replies, the prober sees just what it would of a dead one. That is the known issue `rationing-host-goes-dark`.
+**What remains.** If other sources take all of a host's replies, and [it drops TCP too](../another-way.md), the prober sees just what it would of a dead one. That is the known issue `rationing-host-goes-dark`.

@@ -24,6 +24,8 @@ type Conn interface {
 	Stalled(dest route.Addr) bool
 	// Holds returns an error if replies to this source address can no longer come.
 	Holds(source route.Addr) error
+	// Follow returns the source to use from now on. It differs only if the host chose it, and has since taken to another.
+	Follow(source Source) Source
 	// Receive returns the next packet, valid until the next call, or nil if none waits.
 	// Its age is by the wall clock, which may have been set meanwhile.
 	Receive() (packet []byte, age time.Duration)
@@ -104,6 +106,8 @@ func (tunnel) Held() int { return 0 }
 func (tunnel) Stalled(route.Addr) bool { return false }
 
 func (tunnel) Holds(route.Addr) error { return nil }
+
+func (tunnel) Follow(source Source) Source { return source }
 
 func (t tunnel) Receive() ([]byte, time.Duration) {
 	packet, _, age := t.read()

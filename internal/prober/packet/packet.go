@@ -27,6 +27,8 @@ type Probe struct {
 	Variant uint8
 	// Ping sends an echo request in place of a UDP datagram. Only the destination's reply to it is read.
 	Ping bool
+	// Syn sends a TCP SYN in place of either. Only the destination's reply to it is read.
+	Syn bool
 }
 
 // Kind is what a reply says.
@@ -112,6 +114,14 @@ func (f Flow) pings() Flow {
 		return f
 	}
 	return Flow{Protocol: ICMP, SourcePort: f.DestPort, Label: f.Label}
+}
+
+// syns returns the flow of f's TCP probes. Those of other protocols have a port that no TCP prober on the host takes for its own.
+func (f Flow) syns() Flow {
+	if f.Protocol == TCP {
+		return f
+	}
+	return Flow{Protocol: TCP, SourcePort: f.SourcePort - 1 - uint16(f.Protocol), DestPort: DefaultFlow(TCP).DestPort, Label: f.Label}
 }
 
 // Source is the sending end of a vantage point's paths.

@@ -201,6 +201,21 @@ func TestAUDPProberAloneReadsTheReplyToItsPing(t *testing.T) {
 	}
 }
 
+func TestAProberAloneReadsTheReplyToItsSYN(t *testing.T) {
+	p := Probe{Dest: addr("198.51.100.7"), TTL: 64, ID: 9, Syn: true}
+	for _, sender := range []Protocol{ICMP, UDP} {
+		request := source(sender).Append(nil, p)
+		if sent, _ := ParseProbe(request); sent.Flow.Protocol != TCP || sent.Flow.DestPort != 443 {
+			t.Errorf("it is sent as %+v", sent.Flow)
+		}
+		for _, reader := range []Protocol{ICMP, UDP, TCP} {
+			if r, taken := DefaultFlow(reader).Parse(AppendReply(nil, request, Reply{From: p.Dest, Kind: Arrived})); taken != (reader == sender) || r.ID != p.ID {
+				t.Errorf("%v reads the reply to %v's as %+v: %t", reader, sender, r, taken)
+			}
+		}
+	}
+}
+
 func TestAnotherProgramsPingIsIgnored(t *testing.T) {
 	echo := []byte{8, 0, 0, 0, 0, 99, 0, 5, 1, 2, 3, 4}
 	ping := header{src: addr("192.0.2.1"), dst: addr("198.51.100.7"), proto: protoICMP4, id: 77}.wrap(nil, echo)

@@ -10,6 +10,8 @@ import (
 func (s Source) Append(b []byte, p Probe) []byte {
 	if p.Ping {
 		s.Flow = s.Flow.pings()
+	} else if p.Syn {
+		s.Flow = s.Flow.syns()
 	}
 	h := header{src: s.For(p.Dest), dst: p.Dest, ttl: p.TTL, id: uint16(p.ID), label: s.Flow.Label}
 	var space [tcpSize]byte

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,9 +12,12 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// raw sends packets as they are, and listens for ICMP and, if probes are TCP, for that too.
+// raw sends packets as they are, and listens for ICMP and for the answers to its SYNs.
 type raw struct {
-	device    string
+	device string
+	flow   Flow
+	// choices are for IPv4 and IPv6, unless the operator has named the source.
+	choices   []*choice
 	senders   map[*family]*socket
 	listeners []listener
 	// unresolved holds the next hops that the host is asking for. It is nil until Stalled needs it.
@@ -31,7 +35,7 @@ type listener struct {
 }
 
 // OpenRaw returns a Conn to the real network, through the named interface if there is one.
-// If source has no address at all, it gets those that the host would use towards the Internet.
+// If source has no address at all, it gets those that the host would use towards the Internet, and Follow keeps to those.
 func OpenRaw(source *Source, device string) (Conn, error) {
 	r := &raw{device: device, senders: map[*family]*socket{}}
 	if err := r.open(source); err != nil {
@@ -60,23 +64,17 @@ func (r *raw) open(source *Source) error {
 		return err
 	}
 	_ = s.Close()
+	r.flow = source.Flow
 	if !source.V4.Answers() && !source.V6.Answers() {
-		source.V4, source.V6 = r.usualSource(spread4()), r.usualSource(spread6())
+		r.choices = []*choice{{dests: spread4()}, {dests: spread6()}}
+		source.V4, source.V6 = r.usualSource(r.choices[0], route.Silent), r.usualSource(r.choices[1], route.Silent)
 	}
 	for _, local := range []route.Addr{source.V4, source.V6} {
 		if !local.Answers() {
 			continue
 		}
-		if err := r.speak(local); err != nil {
+		if err := r.use(local); err != nil {
 			return err
-		}
-		if err := r.listen(local, familyOf(local).icmp, nil); err != nil {
-			return err
-		}
-		if source.Flow.Protocol == TCP {
-			if err := r.listen(local, protoTCP, portFilter(local, source.Flow.SourcePort)); err != nil {
-				return err
-			}
 		}
 	}
 	if len(r.listeners) == 0 {
@@ -109,13 +107,31 @@ func (r *raw) bound(local route.Addr, kind, proto int) (*socket, error) {
 	return s, nil
 }
 
-// speak opens a sender. The kernel routes a packet by the address that its socket is bound to, whatever its header says.
-func (r *raw) speak(local route.Addr) error {
-	s, err := r.bound(local, unix.SOCK_RAW, unix.IPPROTO_RAW)
-	if err == nil {
-		r.senders[familyOf(local)] = s
+// use opens the sockets for a source address, in place of those for its IP version.
+// The kernel routes a packet by the address that its socket is bound to, whatever its header says.
+func (r *raw) use(local route.Addr) error {
+	next := &raw{device: r.device, senders: map[*family]*socket{}}
+	f := familyOf(local)
+	sender, err := r.bound(local, unix.SOCK_RAW, unix.IPPROTO_RAW)
+	if err != nil {
+		return err
 	}
-	return err
+	next.senders[f] = sender
+	if err := errors.Join(next.listen(local, f.icmp, nil), next.listen(local, protoTCP, portFilter(local, r.flow.syns().SourcePort))); err != nil {
+		return errors.Join(err, next.Close())
+	}
+	if old := r.senders[f]; old != nil {
+		_ = old.Close()       // nothing waits to be written
+		r.began = time.Time{} // its packets may still wait for a next hop, and no socket counts them now
+	}
+	r.senders[f] = sender
+	r.listeners = append(slices.DeleteFunc(r.listeners, func(l listener) bool {
+		if familyOf(l.local) == f {
+			_ = l.Close()
+		}
+		return familyOf(l.local) == f
+	}), next.listeners...)
+	return nil
 }
 
 func (r *raw) listen(local route.Addr, proto uint8, filter []unix.SockFilter) error {

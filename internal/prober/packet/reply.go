@@ -18,9 +18,9 @@ func (f Flow) Parse(b []byte) (Reply, bool) {
 	}
 	arrived := Reply{Dest: h.src, From: h.src, Kind: Arrived}
 	switch fam := familyOf(h.dst); {
-	case h.proto == protoTCP && f.Protocol == TCP && len(segment) >= tcpSize:
+	case h.proto == protoTCP && len(segment) >= tcpSize:
 		arrived.ID, ok = idOfTag(be.Uint32(segment[8:]) - 1)
-		return arrived, ok && be.Uint16(segment) == f.DestPort && be.Uint16(segment[2:]) == f.SourcePort
+		return arrived, ok && be.Uint16(segment) == f.syns().DestPort && be.Uint16(segment[2:]) == f.syns().SourcePort
 	case h.proto != fam.icmp:
 	case segment[0] == fam.echoReply:
 		arrived.ID = ID(be.Uint16(segment[6:]))

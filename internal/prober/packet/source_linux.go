@@ -24,18 +24,54 @@ func spread6() (all []netip.Addr) {
 	return all
 }
 
-// usualSource returns the address that the host would use towards most of dests. Any one of them may be null-routed,
-// or lie behind a VPN.
-func (r *raw) usualSource(dests []netip.Addr) (usual route.Addr) {
+// choice is how the source of one IP version is chosen: by dests, which had these sources when they were last all asked.
+type choice struct {
+	dests   []netip.Addr
+	sources []route.Addr
+	turn    int
+}
+
+// unchanged asks two of the destinations, in turn, since asking them all takes milliseconds.
+func (r *raw) unchanged(c *choice) bool {
+	c.turn++
+	same := func(i int) bool { return r.sourceTowards(c.dests[i%len(c.dests)]) == c.sources[i%len(c.dests)] }
+	return c.sources != nil && same(c.turn) && same(c.turn+len(c.dests)/2)
+}
+
+// usualSource returns the address that the host would use towards most destinations. Any one of them may be null-routed,
+// or lie behind a VPN. The current one stays if there is none, or while it has a fair share, as behind a multipath route.
+func (r *raw) usualSource(c *choice, current route.Addr) (usual route.Addr) {
+	const fairShare = 4
+	if !r.unchanged(c) {
+		c.sources = nil
+		for _, dest := range c.dests {
+			c.sources = append(c.sources, r.sourceTowards(dest))
+		}
+	}
 	votes := map[route.Addr]int{}
-	for _, dest := range dests {
-		if source := r.sourceTowards(dest); source.IP().IsGlobalUnicast() {
+	for _, source := range c.sources {
+		if source.IP().IsGlobalUnicast() {
 			if votes[source]++; votes[source] > votes[usual] {
 				usual = source
 			}
 		}
 	}
+	if fairShare*votes[current] >= votes[usual] {
+		return current
+	}
 	return usual
+}
+
+// Follow is needed because a host that turns to its second uplink keeps the address of the first, to which no reply comes.
+func (r *raw) Follow(source Source) Source {
+	for i, c := range r.choices {
+		current := [...]*route.Addr{&source.V4, &source.V6}[i]
+		// An address that cannot be bound yet is tried again at the next call.
+		if usual := r.usualSource(c, *current); usual != *current && r.use(usual) == nil {
+			*current = usual
+		}
+	}
+	return source
 }
 
 // sourceTowards asks the kernel which address it would use. Connecting a UDP socket sends nothing.

@@ -111,6 +111,8 @@ type SyncRequest struct {
 	Idled route.Time `cbor:"52,keyasint,omitempty"`
 	// Inherited lists the destinations of the traces, queued or under way, that leaders before Term ordered.
 	Inherited []route.Addr `cbor:"57,keyasint,omitempty"`
+	// Withheld is how many of its probes a second it cannot send just now, because earlier ones wait in its host.
+	Withheld int `cbor:"70,keyasint,omitempty"`
 }
 
 // About is what a prober says of itself, for operators to read.

@@ -18,6 +18,8 @@ type Prober struct {
 	Sent    probe.Spending
 	Problem string
 	About   probe.About
+	// Withheld is its latest SyncRequest.Withheld.
+	Withheld int
 	// Rival is when another process last asked for the lease and was refused.
 	Rival route.Time
 	// Excused is the last time at which no result could be expected: it was new, paused or without paths.
@@ -41,6 +43,9 @@ type Prober struct {
 	oneOffsOrdered probe.OrderID
 }
 
+// Rate returns how much of a budget it can send just now. Its orders and its recheck bound go by that.
+func (p Prober) Rate(budget int) int { return max(budget-max(p.Withheld, 0), min(budget, 1)) }
+
 // ordersKeep is how long orders wait for their prober to call.
 const ordersKeep = time.Second
 
@@ -53,7 +58,7 @@ func (l *Leader) Probers() map[route.VP]Prober {
 	defer l.tray.Unlock()
 	all := map[route.VP]Prober{}
 	for vp, p := range l.tray.probers {
-		all[vp] = Prober{Limit: p.Limit, Sent: p.Sent, Problem: p.Problem, About: p.About, Rival: p.Rival, Excused: p.Excused}
+		all[vp] = Prober{Limit: p.Limit, Sent: p.Sent, Problem: p.Problem, About: p.About, Withheld: p.Withheld, Rival: p.Rival, Excused: p.Excused}
 	}
 	return all
 }
@@ -193,7 +198,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 		return r, false
 	}
 	p.Limit, p.Sent, p.About, p.Problem = call.Limit, call.Sent, call.About, cmp.Or(call.Problem, call.Warning, noSource[l.sourceless(call)])
-	if policy.Paused || vp.Routes.Tracked().IsEmpty() || p.Excused == 0 && vp.LastResult == 0 {
+	if p.Withheld = call.Withheld; policy.Paused || vp.Routes.Tracked().IsEmpty() || p.Excused == 0 && vp.LastResult == 0 {
 		p.Excused = now.Time
 	}
 
@@ -210,7 +215,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	if !p.adopted || call.Epoch != epoch || policy.Paused || call.Problem != "" || call.More {
 		return r, false
 	}
-	l.ask(now, p, want{vp, policy.Allowance(call.Limit), call.Backlog})
+	l.ask(now, p, want{vp, p.Rate(policy.Allowance(call.Limit)), call.Backlog})
 	r.Orders = l.orderOneOff(now.Time, p, policy.Allowance(call.Limit))
 	return r, true
 }

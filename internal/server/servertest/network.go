@@ -31,6 +31,8 @@ type Network struct {
 	WestDown atomic.Bool
 	// Orders counts the orders carried out.
 	Orders atomic.Int64
+	// Withheld is what each prober says of the packets that wait in its host.
+	Withheld atomic.Int64
 	// Mute holds the vantage points whose probers call, but carry out no orders.
 	Mute sync.Map
 	// turns holds a lock for each vantage point, which its prober has from a call until the orders are carried out.
@@ -106,7 +108,7 @@ func (n *Network) serve(ctx context.Context, vp route.VP, line *link.Prober) {
 		n.turns[vp].Lock()
 		defer n.turns[vp].Unlock()
 		req := holder.Request(time.Since(start))
-		req.Batches, req.InHand = unsaved, &probe.InHand{}
+		req.Batches, req.InHand, req.Withheld = unsaved, &probe.InHand{}, int(n.Withheld.Load())
 		reply, err := line.Sync(ctx, &req)
 		if err != nil {
 			return
