@@ -20,7 +20,7 @@ type pathChoice struct {
 	pathFilter
 	Event       eventID  `help:"The paths that this event accounts for." placeholder:"ID"`
 	Round       uint32   `help:"With --event: those of this round of a flap."`
-	Unreachable bool     `help:"With --event: only the paths that it left refused, looping or dark."`
+	Unreachable bool     `help:"Only the paths that are refused, looping or dark now, by their own traces. With --event: those that it left so, traced or not."`
 	Through     string   `help:"The paths that cross this hop, or a router or interface of the inventory." placeholder:"HOP"`
 	ZonesOf     []string `help:"The paths that crossed the zones of one change in a path's history." placeholder:"VP,DEST,TIME"`
 	State       []string `help:"Only paths in these states, such as changed,inferred_changed."`
@@ -35,9 +35,6 @@ func (p pathChoice) request() (*api.ListPathsRequest, error) {
 	req := &api.ListPathsRequest{EventId: uint64(p.Event), Through: p.Through, States: states, At: p.At.stamp, Filter: p.message()}
 	if req.Round, req.Unreachable = p.Round, p.Unreachable; p.Round != 0 && p.Event == 0 {
 		return nil, errors.New("--round needs --event")
-	}
-	if p.Unreachable && p.Event == 0 {
-		return nil, errors.New("--unreachable needs --event: `changewatch events` says which events left paths unreachable")
 	}
 	if p.ZonesOf != nil {
 		var at moment

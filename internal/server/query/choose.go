@@ -35,6 +35,8 @@ type choice struct {
 	Edition *uint64 `cbor:",omitempty"`
 	// CutShort keeps only those of an event's paths that were traced as cut off.
 	CutShort bool `cbor:",omitempty"`
+	// CutOff keeps only the paths that are cut off now.
+	CutOff bool `cbor:",omitempty"`
 	// Own and Region are as in Narrowed.
 	Own    *watched.Own   `cbor:",omitempty"`
 	Region *border.Region `cbor:",omitempty"`
@@ -45,15 +47,15 @@ func (c *choice) accounted() bool { return c.Event != nil || c.Zones != nil }
 
 func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 	c.At, c.OneIn, c.CutShort = instant(req.GetAt()), req.GetOneIn(), a.cutShort
-	c.Own, c.Region = a.own, a.region
+	c.Own, c.Region, c.CutOff = a.own, a.region, req.GetUnreachable() && req.GetEventId() == 0
 	accounted := req.GetEventId() != 0 || req.GetZonesOf() != nil
 	switch {
 	case req.GetZonesOf() != nil && (req.GetEventId() != 0 || req.GetThrough() != ""), accounted && c.At != 0:
 		return c, invalid("ask for the paths of an event, those of a change's zones, or those at a time, but not two of these; and a change's zones take no hop")
 	case !accounted && len(req.GetStates()) > 0:
 		return c, invalid("paths have states only in an event, or in the zones of a change")
-	case req.GetEventId() == 0 && req.GetUnreachable():
-		return c, invalid("unreachable paths are listed only for an event: most of a large one's are never traced, so their stored routes do not show it")
+	case c.CutOff && (accounted || c.At != 0 || req.GetThrough() != ""):
+		return c, invalid("unreachable paths are listed for an event, or as they are now and with no hop")
 	case len(req.GetOnly()) > largestPage:
 		return c, invalid("at most %d paths can be named, not %d", largestPage, len(req.GetOnly()))
 	}
@@ -235,6 +237,8 @@ func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths 
 	}
 	if paths = narrow(paths); c.CutShort {
 		return paths, 0, c.keepCutShort(index, paths)
+	} else if c.CutOff {
+		return paths, 0, c.keepCutOff(index, paths)
 	} else if past.unsure == nil {
 		return paths, 0, nil
 	}
@@ -298,6 +302,8 @@ func (c *chooser) latest(s *shard.State, vp *shard.VantagePoint) (paths *roaring
 			paths.And(vp.EverCut())
 		}
 		return paths, past, err
+	case c.CutOff:
+		return roaring.AndNot(vp.Stopped(), s.Excluded()), past, nil
 	case c.Zones != nil:
 		past = rewind{at: c.Zones.At - 1, hops: c.Zones.Hops(vp)}
 	case len(c.Through) > 0 && c.At != 0:

@@ -33,7 +33,7 @@ type pathsQuestion struct {
 func (a *answer) parsePaths(req *api.ListPathsRequest) (pathsQuestion, error) {
 	c, err := a.parseChoice(req)
 	routes := req.GetRoutes() || req.GetDetails()
-	return pathsQuestion{Choice: c, Routes: routes || needsSifting(req), Details: req.GetDetails(), Unreachable: req.GetUnreachable(), Bare: !routes, Labels: req.GetLabels()}, err
+	return pathsQuestion{Choice: c, Routes: routes || needsSifting(req), Details: req.GetDetails(), Unreachable: req.GetUnreachable() && !c.CutOff, Bare: !routes, Labels: req.GetLabels()}, err
 }
 
 // ListPaths returns a page of paths.

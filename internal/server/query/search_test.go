@@ -107,11 +107,11 @@ func TestPathsCanBeSiftedForTheUnreachable(t *testing.T) {
 		want(t, "which", paths[0].GetDestination(), dest(2).String())
 		want(t, "routes that were not asked for", paths[0].GetRoute() == nil && paths[0].GetNewRoute() == nil, true)
 		want(t, "counted", must(s.CountPaths(t.Context(), req)).GetPaths(), 1)
-		req.EventId = 0 // stored routes would give only the few that were traced
+		req.EventId, req.Through = 0, west.String() // a route that is cut off lacks most of its hops
 		_, err := s.ListPaths(t.Context(), req)
-		want(t, "a list with no event", connect.CodeOf(err), connect.CodeInvalidArgument)
+		want(t, "a list by hop with no event", connect.CodeOf(err), connect.CodeInvalidArgument)
 		_, err = s.CountPaths(t.Context(), req)
-		want(t, "a count with no event", connect.CodeOf(err), connect.CodeInvalidArgument)
+		want(t, "a count by hop with no event", connect.CodeOf(err), connect.CodeInvalidArgument)
 	})
 }
 

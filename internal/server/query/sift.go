@@ -11,11 +11,11 @@ import (
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
-// No index says which paths are unreachable, or which of an event's cross a hop, since most new routes are predicted
+// No index says which of an event's paths are unreachable, or cross a hop, since most new routes are predicted
 // only when asked for. So a page is made with its routes, and then sifted.
 
 func needsSifting(req *api.ListPathsRequest) bool {
-	return req.GetUnreachable() || req.GetEventId() != 0 && req.GetThrough() != ""
+	return req.GetEventId() != 0 && (req.GetUnreachable() || req.GetThrough() != "")
 }
 
 // sift leaves in a compact page only the paths that q asks for.

@@ -295,5 +295,6 @@ func (s *State) loadVP(saved *VantagePoint) (err error) {
 		}
 	}
 	vp.indexChanges(s.now)
+	vp.indexStops()
 	return err
 }

@@ -279,6 +279,7 @@ func (a *applier) adopt(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 		vp.departures.note(r.beside.Route, r.Route, r.At)
 		a.noteCut(vp, d, &r)
 	}
+	vp.indexStop(d, r.Route.Stop)
 	return a.writeRow(vp, d, r)
 }
 

@@ -1,0 +1,196 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+	"weak"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/cutoff"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+const (
+	// A shard samples only if it has over fewCut paths to give, and always gives fewer than twice mostCut.
+	fewCut, mostCut = 256, 16_384
+	// foundLate is how long after a round's end a path that it left behind may first be traced.
+	foundLate = 10 * time.Minute
+)
+
+type cutQuestion struct {
+	Filter filter
+	OneIn  uint32
+}
+
+// CutOff returns the paths that are cut off now by their own traces, or a sample of one in so many where they are not few.
+// Each server works that out from its own copies, so it is the same after a failover. Those of release 0.4.0 cannot be asked.
+func (s *Service) CutOff(ctx context.Context, of *api.PathFilter, oneIn uint32) (set cutoff.Set, err error) {
+	a := s.begin(ctx)
+	f, err := a.parseFilter(of)
+	if err != nil {
+		return set, err
+	}
+	shards := a.shardsOf(f.VP)
+	parts, err := cutOp.askAll(a, shards, &cutQuestion{f, oneIn})
+	for i, part := range parts {
+		if set.LostAt = max(set.LostAt, s.store.LostAt(shards[i])); part != nil {
+			set.Paths = append(set.Paths, *part...)
+		}
+	}
+	return set, err
+}
+
+var cutOp = newOp("cutoff", func(r *read, q *cutQuestion) (*[]cutoff.Path, error) {
+	c, err := r.chooser(&choice{Filter: q.Filter})
+	if err != nil {
+		return nil, err
+	}
+	sets, n, err := c.ofEach(func(s *shard.State, vp *shard.VantagePoint) *roaring.Bitmap {
+		return roaring.AndNot(vp.Stopped(), s.Excluded())
+	})
+	var all []cutoff.Path
+	c.OneIn = max(min(q.OneIn, n/fewCut), n/mostCut, 1)
+	for index, paths := range sets {
+		if err == nil && paths != nil {
+			err = c.eachCut(index, c.sample(index, paths), func(p cutoff.Path) { all = append(all, p) })
+		}
+	}
+	return &all, err
+})
+
+// ofEach returns some of each vantage point's paths that pass the filter, by its index, and the number of them all.
+func (c *chooser) ofEach(some func(*shard.State, *shard.VantagePoint) *roaring.Bitmap) (sets []*roaring.Bitmap, n uint32, _ error) {
+	lo, hi, err := c.vantagePoints(c.Filter.VP)
+	if err != nil {
+		return nil, 0, err
+	}
+	sets = make([]*roaring.Bitmap, hi)
+	err = c.hold(func(s *shard.State) error {
+		for _, vp := range s.VPs()[lo:hi] {
+			if c.from(vp.Name) {
+				sets[vp.Index] = c.dests.at(vp).narrow(some(s, vp))
+				n += uint32(sets[vp.Index].GetCardinality())
+			}
+		}
+		return nil
+	})
+	return sets, n, err
+}
+
+// eachCut visits those of a vantage point's paths that are cut off now.
+func (c *chooser) eachCut(index int, paths *roaring.Bitmap, visit func(cutoff.Path)) error {
+	for dests := range slices.Chunk(slices.Collect(routeset.Dests(paths)), historiesAtOnce) {
+		err := c.step(func(s *shard.State) error {
+			vp := s.VPs()[index]
+			spells, err := c.spells.of(c.index, s, vp, dests)
+			c.store.Catalog(func(cat *catalog.State) {
+				for i, spell := range spells {
+					if p := c.cutPath(cat, s, vp, dests[i], spell); p.From != 0 && (!p.Faint || p.Event != 0) {
+						visit(p)
+					}
+				}
+			})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cutPath gives a spell the shown events that report it.
+func (c *chooser) cutPath(cat *catalog.State, s *shard.State, vp *shard.VantagePoint, d routeset.Dest, spell cutoff.Spell) cutoff.Path {
+	dest := s.Table().Addr(d)
+	p := cutoff.Path{VP: vp.Name, Dest: dest, Origin: cat.Origins().Of(dest), Spell: spell, Paths: max(c.OneIn, 1)}
+	p.Weight = float64(p.Paths) * cat.Weights().Of(dest)
+	note := func(id event.ID) {
+		if e := cat.Events().Get(id); e != nil && e.Status == event.Merged {
+			id = e.Into
+		} else if e != nil && e.Opened == 0 && e.Round == 1 {
+			return
+		}
+		if p.Earlier == 0 && p.Event != uint64(id) {
+			p.Earlier = p.Event
+		}
+		p.Event = uint64(id)
+	}
+	if p.Event = 0; spell.Event != 0 {
+		note(event.ID(spell.Event))
+	}
+	for _, r := range vp.Reports(d) {
+		during := r.Closed == 0 || spell.From <= r.Closed || spell.Through < r.Began && spell.From.Sub(r.Closed) < foundLate
+		if during && (spell.To == 0 || spell.To > r.Began) {
+			note(r.Event)
+		}
+	}
+	return p
+}
+
+// spellCache has the spells that go on, since each takes a path's history to find.
+type spellCache struct{ byVP sync.Map }
+
+type spellsOfVP struct {
+	mu     sync.Mutex
+	of     weak.Pointer[shard.VantagePoint]
+	spells map[routeset.Dest]keptSpell
+}
+
+type keptSpell struct {
+	measured route.Time
+	cutoff.Spell
+}
+
+// of returns the spell that each path is in, or the zero one.
+func (c *spellCache) of(index int, s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest) ([]cutoff.Spell, error) {
+	found, _ := c.byVP.LoadOrStore([2]int{index, vp.Index}, &spellsOfVP{})
+	k := found.(*spellsOfVP)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.of != weak.Make(vp) || len(k.spells) > 2*int(vp.Stopped().GetCardinality())+fewCut {
+		k.of, k.spells = weak.Make(vp), map[routeset.Dest]keptSpell{}
+	}
+	spells := make([]cutoff.Spell, len(dests))
+	var unread []routeset.Dest
+	for i, d := range dests {
+		if measured, _ := vp.Routes.Times(d); k.spells[d].measured == measured {
+			spells[i] = k.spells[d].Spell
+		} else {
+			unread = append(unread, d)
+		}
+	}
+	err := s.Spells(vp, unread, s.Now(), func(d routeset.Dest, all []cutoff.Spell, settled bool) {
+		i, _ := slices.BinarySearch(dests, d)
+		if len(all) > 0 && all[len(all)-1].To == 0 {
+			spells[i] = all[len(all)-1]
+		}
+		if measured, _ := vp.Routes.Times(d); settled {
+			k.spells[d] = keptSpell{measured, spells[i]}
+		}
+	})
+	return spells, err
+}
+
+// keepCutOff takes out the paths that are not cut off now.
+func (c *chooser) keepCutOff(index int, paths *roaring.Bitmap) error {
+	var cut []route.Addr
+	err := c.eachCut(index, paths, func(p cutoff.Path) { cut = append(cut, p.Dest) })
+	if paths.Clear(); err != nil {
+		return err
+	}
+	return c.hold(func(s *shard.State) error {
+		for _, dest := range cut {
+			d, _ := s.Table().DestOf(dest)
+			paths.Add(uint32(d))
+		}
+		return nil
+	})
+}

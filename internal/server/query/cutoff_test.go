@@ -1,0 +1,69 @@
+package query_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// find has the first vantage point trace a path some time later.
+func (w *world) find(after time.Duration, i int, r route.Route, fate shard.FateKind) {
+	w.pass(after)
+	if c := w.save(0, probe.Result{Dest: dest(i), Trace: &route.Trace{Route: r, At: w.now}}).Findings[0].Change; c != nil {
+		w.do(0, shard.Entry{Decisions: &shard.Decisions{Fates: []shard.Fate{{Change: c.Key, Kind: fate}}}})
+	}
+}
+
+func darkOn(i int) route.Route { return route.Route{Hops: via(west, i).Hops[:1], Stop: route.Dark} }
+
+func TestAPathThatNoEventHasIsCutOffUntilItIsTracedBack(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		acme := &api.PathFilter{Labels: map[string]string{"customer": "acme"}}
+		expect := func(when, told string) {
+			t.Helper()
+			got := ""
+			for _, p := range must(s.CutOff(t.Context(), acme, 1)).Paths {
+				got += fmt.Sprint(p.Dest == dest(4), " ", w.now.Sub(p.From), " ", p.Confirmed())
+			}
+			want(t, when, got, told)
+			want(t, "paths listed "+when, len(listAll(s, &api.ListPathsRequest{Unreachable: true, Filter: acme})), min(len(told), 1))
+		}
+		w.find(time.Second, 2, darkOn(2), shard.NotSpreading)
+		expect("while only another's is dark", "")
+		w.find(time.Second, 4, darkOn(4), shard.NotSpreading)
+		expect("after one trace", "true 0s false")
+		w.find(10*time.Second, 4, darkOn(4), shard.NotSpreading)
+		expect("after two", "true 10s true")
+		w.find(72*time.Hour, 4, darkOn(4), shard.NotSpreading)
+		w.restart()
+		s = query.New(w.still())
+		expect("after three days and a restart", "true 72h0m10s true")
+		w.find(time.Second, 4, via(west, 4), shard.NotSpreading)
+		expect("once it is back", "")
+	})
+}
+
+func TestAnImportThatWasOutOfDateIsNoOutage(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		w.find(time.Second, 4, darkOn(4), shard.Correction)
+		w.find(time.Minute, 4, darkOn(4), shard.Correction)
+		want(t, "paths cut off", len(must(s.CutOff(t.Context(), nil, 1)).Paths), 0)
+	})
+}
+
+func TestAPathThatIsCutOffNamesItsEvent(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		e := w.westFails()
+		old, _, trace, _ := w.retraced(s, e)
+		trace(route.Route{Hops: old.Hops[:1], Stop: route.Dark})
+		if paths := must(s.CutOff(t.Context(), nil, 1)).Paths; len(paths) != 1 || paths[0].Event != uint64(e.ID) || paths[0].After != old.Hops[0] {
+			t.Errorf("got %+v", paths)
+		}
+	})
+}

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/cutoff"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// Stopped returns the tracked paths of EverCut whose stored routes are broken. The caller owns it.
+func (v *VantagePoint) Stopped() *roaring.Bitmap { return roaring.And(&v.stopped, v.Routes.Tracked()) }
+
+func (v *VantagePoint) indexStop(d routeset.Dest, stop route.Stop) {
+	if stop.Broken() && v.everCut.has(d) {
+		v.stopped.Add(uint32(d))
+	} else {
+		v.stopped.Remove(uint32(d))
+	}
+}
+
+func (v *VantagePoint) indexStops() {
+	var buf [route.MaxHops + 1]routeset.HopID
+	for d := range routeset.Dests(v.EverCut()) {
+		_, ending := v.Routes.HopIDs(d, buf[:0])
+		v.indexStop(d, ending.Stop())
+	}
+}
+
+// Spells visits paths, which must be in order, with the times in which they were cut off. It has at least those that reach a time.
+// They are settled unless a change still awaits its fate.
+func (s *State) Spells(vp *VantagePoint, dests []routeset.Dest, since route.Time, visit func(d routeset.Dest, spells []cutoff.Spell, settled bool)) error {
+	var older []routeset.Dest
+	read := func(d routeset.Dest, line timeline) {
+		var traces []cutoff.Trace
+		settled, overImport := true, false
+		for _, p := range line {
+			if p.kind == asideRow || p.Mixed {
+				continue
+			}
+			t := cutoff.Trace{Route: p.Route, At: p.At, Imported: p.source != routeset.Probed, Correcting: p.fate == Correction || p.fate == AwaitsFate && overImport}
+			if p.fate == InEvent {
+				t.Event = uint64(p.event)
+			}
+			traces, settled, overImport = append(traces, t), settled && p.fate != AwaitsFate, t.Imported
+		}
+		if since != 0 && len(traces) > 0 && traces[0].Stop.Broken() {
+			older = append(older, d)
+		} else {
+			visit(d, cutoff.Spells(traces), settled)
+		}
+	}
+	if err := s.timelines(vp, dests, reading{since: since}, read); err != nil || len(older) == 0 {
+		return err
+	}
+	return s.Spells(vp, older, 0, visit)
+}
+
+// Report is a round that has a path as moved. Closed is zero while it is open.
+type Report struct {
+	Event         event.ID
+	Began, Closed route.Time
+}
+
+// Reports returns the rounds in memory that report a path, by their beginnings.
+func (v *VantagePoint) Reports(d routeset.Dest) (reports []Report) {
+	rounds := v.holdings.of(nil, d, func(l *EventLedger) bool { return l.ClosedAs != event.Merged && l.Account(v).State(d).Reported() })
+	slices.SortFunc(rounds, byBeginning)
+	for _, l := range rounds {
+		reports = append(reports, Report{l.ID, l.began, l.ClosedAt})
+	}
+	return reports
+}
