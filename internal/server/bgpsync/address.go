@@ -81,11 +81,17 @@ func (s *space) survey(c cluster) map[netip.Prefix]bool {
 	}
 	s.split = map[netip.Prefix]int{}
 	byHand := map[netip.Prefix]bool{}
+	note := func(addr route.Addr) {
+		prefix, _ := s.holder(target.BareRow(addr).Prefix)
+		byHand[prefix] = true
+	}
 	for _, addr := range c.common {
 		if l, ours := c.listed[addr]; !ours || l.shared {
-			prefix, _ := s.holder(target.BareRow(addr).Prefix)
-			byHand[prefix] = true
+			note(addr)
 		}
+	}
+	for _, addr := range c.atEach {
+		note(addr)
 	}
 	return byHand
 }

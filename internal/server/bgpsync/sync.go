@@ -85,9 +85,11 @@ func (e entry) rows() []netip.Prefix {
 // cluster is what a sync starts from.
 type cluster struct {
 	record
-	stored   []byte
-	now      route.Time
-	common   []route.Addr
+	stored []byte
+	now    route.Time
+	common []route.Addr
+	// atEach are not common, but were added at every vantage point by name.
+	atEach   []route.Addr
 	excluded []netip.Prefix
 	origins  *asn.Table
 	// load changes whenever anyone else replaces the origins.
@@ -108,7 +110,7 @@ type listing struct {
 func read(ctx context.Context, host Host) (c cluster, err error) {
 	c.now, err = host.ReadCatalog(ctx, func(cat *catalog.State) {
 		c.stored, c.common, c.excluded, c.origins = cat.Setting(key), cat.Common(), cat.Rules().Excluded, cat.Origins()
-		c.load = loadOf(cat.Setting(catalog.TurnKey))
+		c.load, c.atEach = loadOf(cat.Setting(catalog.TurnKey)), cat.Wanted().NamedAtEach(cat.VPs())
 	})
 	if err == nil && c.stored != nil {
 		err = codec.Unmarshal(c.stored, &c.record)

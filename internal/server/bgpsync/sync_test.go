@@ -219,3 +219,20 @@ func TestASyncWithNothingToDoStillWaitsForTheShards(t *testing.T) {
 		t.Error("it made no edit to wait for")
 	}
 }
+
+func TestAPrefixIsLeftOutWhileEveryVantagePointHasAnAddressOfItByName(t *testing.T) {
+	h := newHost(t)
+	name := func(vp route.VP, removed bool) {
+		h.cat.Do(&catalog.Entry{Wants: true, Rules: &catalog.RuleChange{VPs: []route.VP{vp}, Removed: &removed}})
+	}
+	for _, vp := range []route.VP{"ams", "fra"} {
+		name(vp, false)
+		h.cat.Do(&catalog.Entry{Wants: true, Listing: &catalog.Listing{VPs: []route.VP{vp}, Add: []target.Row{target.BareRow(addr("4.77"))}}})
+	}
+	const table = "4.0/24=1 5.0/24=2"
+	h.sync(table, nil, "5.1")
+	name("lon", false)
+	h.sync(table, nil, "4.1 5.1")
+	name("lon", true)
+	h.sync(table, nil, "5.1")
+}

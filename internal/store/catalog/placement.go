@@ -45,6 +45,13 @@ type Placing struct {
 // Placement returns the one in force. It is replaced and never modified, so it may be kept.
 func (s *State) Placement() Placement { return s.placement }
 
+// VPs returns the vantage points that have been placed or named, and not removed.
+func (s *State) VPs() []route.VP {
+	all := slices.AppendSeq(slices.Collect(maps.Keys(s.placement.Shards)), maps.Keys(s.rules.VPs))
+	slices.Sort(all)
+	return slices.DeleteFunc(slices.Compact(all), func(vp route.VP) bool { return s.rules.VPs[vp].Removed })
+}
+
 func (s *State) place(p *Placing) {
 	next, held := Placement{maps.Clone(s.placement.Shards), s.placement.Span}, map[int]int{}
 	for vp, index := range next.Shards {

@@ -81,6 +81,29 @@ func (s *Saved) Exceptions(vp route.VP) iter.Seq2[route.Addr, bool] {
 	}
 }
 
+// NamedAtEach returns the addresses that a person or the list wants at every one of some vantage points, by name.
+func (b *Book) NamedAtEach(vps []route.VP) (addrs []route.Addr) {
+	if len(vps) == 0 || slices.ContainsFunc(vps, func(vp route.VP) bool { return !slices.Contains(b.vps, vp) }) {
+		return nil
+	}
+	each, covers := b.scope(vps), map[Scope]bool{}
+	for addr, wants := range b.wants {
+		var at Scope
+		for _, w := range wants {
+			if w.By != Sync && !w.Where.All {
+				at = at.with(w.Where)
+			}
+		}
+		if _, known := covers[at]; !known {
+			covers[at] = each.without(at) == Scope{}
+		}
+		if covers[at] {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
 func (b *Book) set(addr route.Addr, wants Wants) {
 	b.index(addr, b.wants[addr], wants)
 	if b.wants[addr] = wants; len(wants) == 0 {
