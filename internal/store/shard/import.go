@@ -76,8 +76,14 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 		r.source = routeset.ImportedInPart
 	}
 	held, bare := t.held, len(r.Details) == 0
-	r.short = !r.Mixed && a.fallsShort(vp, d, r.Route, held) && r.follows(held)
-	r.Mixed = r.Mixed || r.short
+	if !r.Mixed && held != nil && r.Route.Stop == route.Gap && a.Follows(roster.SecondVersion) && vp.reliesOn(d, held) {
+		if r.follows(held) {
+			r.short = fallsShort(r.Route, held.Route)
+			r.Mixed = r.short
+		} else { // the route of its time is only in rows, so a reader compares them
+			r.short = a.Follows(roster.ThirdVersion) && held.follows(&r.sample)
+		}
+	}
 	switch r.kind = importedRow; {
 	case r.Mixed:
 		r.kind = asideRow

@@ -10,9 +10,20 @@ import (
 
 // fallsShort reports whether an import only ends in silence, on a way that is known to go further.
 // Nothing has put that silence to the test, and as the path's route it would hide the path from an outage there.
-func (s *State) fallsShort(vp *VantagePoint, d routeset.Dest, imported route.Route, held *sample) bool {
-	return held != nil && imported.Stop == route.Gap && len(imported.Hops) < len(held.Route.Hops) &&
-		alike(held.Route, imported) && s.Follows(roster.SecondVersion) && vp.reliesOn(d, held)
+func fallsShort(imported, before route.Route) bool {
+	return imported.Stop == route.Gap && len(imported.Hops) < len(before.Hops) && alike(before, imported)
+}
+
+// setAsideShort does for imports that came late what storing does for the rest. The points must be in order.
+func (t timeline) setAsideShort() {
+	var before *point
+	for i := range t {
+		if p := &t[i]; p.short && p.kind == importedRow && before != nil && fallsShort(p.Route, before.Route) {
+			p.kind, p.Mixed = asideRow, true
+		} else if p.kind != asideRow {
+			before = p
+		}
+	}
 }
 
 // reliesOn reports whether probes or an open outage go by a path's route. Until then imports give the same result in any order.

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -99,4 +102,46 @@ func wantWholeAfterImports(t *testing.T, batches ...[]route.Record) {
 
 func TestStarsAreSetAsideWhereverTheyStandInABatch(t *testing.T) {
 	wantWholeAfterImports(t, lateStars())
+}
+
+func TestStarsAreSetAsideThoughALaterImportCameFirst(t *testing.T) {
+	wantWholeAfterImports(t, lateStars()[:1], lateStars()[1:])
+}
+
+func TestAProbedPathsHistoryIsTheSameInAnyOrderOfBatches(t *testing.T) {
+	stars := func(hops string, at int) route.Trace {
+		return route.Trace{Route: routetest.Ending(hops, route.Gap), At: second(at)}
+	}
+	traces := []route.Trace{stars("A B", 6), stars("A", 7), stars("E", 8), {Route: reached("A D x"), At: second(12)}}
+	history := func(order []int) (story []string) {
+		f := newFixture(t)
+		f.load("vp", "A B C x")
+		f.check("x", 4, "x", 5)
+		for _, i := range order {
+			f.apply(Entry{Now: second(13), Records: []route.Record{{VP: "vp", Dest: addr("x"), Trace: traces[i]}}})
+		}
+		steps, err := f.History(f.VP("vp"), f.dest("x"))
+		f.want(err, "<nil>")
+		for _, step := range steps {
+			story = append(story, fmt.Sprint(step.Trace.At, step.Trace.Route, step.Trace.Mixed, step.Aside, step.Zones))
+		}
+		return story
+	}
+	want := history([]int{0, 1, 2, 3})
+	for seed := range uint64(60) {
+		order := rand.New(rand.NewPCG(seed, 0)).Perm(len(traces))
+		if got := history(append(order, order[0])); !slices.Equal(got, want) {
+			t.Fatalf("in the order %v it is\n%v, and oldest first\n%v", order, got, want)
+		}
+	}
+}
+
+func TestRepeatingAnImportFromBeforeProbingChangesNoPastRoute(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.apply(Entry{Now: second(13), Records: lateStars()})
+	f.trace("A B C x", 20)
+	f.apply(Entry{Now: second(21), Records: lateStars()})
+	then, _, err := f.RouteAt(f.VP("vp"), f.dest("x"), second(11))
+	f.want([]any{len(then.Route.Hops), err}, "[2 <nil>]")
 }

@@ -49,6 +49,7 @@ type row struct {
 	kind   rowKind
 	beside *sample
 	// short says that an import is Mixed only because it fell short of the route that its path had then.
+	// On an importedRow, which is not Mixed, it says that the import came late and may have. That begins with the third cluster version.
 	short bool
 }
 

@@ -87,6 +87,7 @@ func (t timeline) sorted() timeline {
 		}
 		return cmp.Compare(weigh(a.Route), weigh(b.Route))
 	})
+	out.setAsideShort()
 	return out
 }
 
@@ -108,7 +109,9 @@ func merged(a, b point) point {
 	if own := a.source == routeset.Probed && a.kind != witnessed && len(a.Details) > 0; !own && richer(b.Details, a.Details) {
 		a.Details = b.Details
 	}
-	a.tier = max(a.tier, b.tier)
+	if a.tier = max(a.tier, b.tier); a.kind != asideRow {
+		a.short = a.short && b.short // one that has been a route stays one
+	}
 	return a
 }
 
