@@ -11,6 +11,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/server/listsync"
@@ -202,7 +203,8 @@ func (s *Server) forgetEdits(ctx context.Context, waiting []spareEdits) []spareE
 		waiting = append(waiting, spareEdits{upTo, time.Now()})
 	}
 	for len(waiting) > 0 && time.Since(waiting[0].at) > replica.BackupSkew {
-		if _, err := s.Commit(ctx, &catalog.Entry{ForgetEdits: waiting[0].upTo}); err != nil {
+		e := &catalog.Entry{ForgetEdits: waiting[0].upTo, KeepRemovals: s.Node().Version() >= roster.ThirdVersion}
+		if _, err := s.Commit(ctx, e); err != nil {
 			break
 		}
 		waiting = waiting[1:]

@@ -14,6 +14,6 @@ It has no syncs or configured lists. `oldcopy_test.go` has the third row, the ne
 
 **Cost.** From cluster version 2, one field in a shard's checkpoint and in its roll, and two in the entry that restores lists. Each shard logs its roll, of up to some 100 kB, after a person's removal.
 
-**Left** (`second-loss-revives`): one story of the 3,000, which the test allows. If the second copy is newer than the first, an import that only it has may have been removed or lost.
+**Left,** until [the catalog kept its removals](../kept-removals.md): one story of the 3,000, which the test allows. If the second copy is newer than the first, an import that only it has may have been removed or lost.
 It is kept. To tell the two apart, the catalog would have to keep every removal for ever.
 Also, a copy that lacks no edit is taken as it is. Paths that were imported since are then part of the loss.

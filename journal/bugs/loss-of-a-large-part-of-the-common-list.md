@@ -17,4 +17,4 @@ The edits of those seconds are replayed from the catalog. Their imports go with 
 **Not built.** Counting removals on both sides would have cured only the first case, since no want says that a destination is from before a vantage point's time.
 With no limit at all, every cluster that is filled by imports would log megabytes for each shard while they run.
 
-**Left** (`loss-revives-removed`): a shard with over 16,384 destinations outside the common list. An old copy keeps those of them that were removed since.
+**Left,** until [the catalog kept its removals](../kept-removals.md): a shard with over 16,384 destinations outside the common list. An old copy keeps those of them that were removed since.

@@ -160,7 +160,7 @@ func (l *Leader) align(e *shard.Entry) (upTo uint64, lists *shard.Lists) {
 	if l.state.Edited() < upTo {
 		names = l.enrolled(n)
 	}
-	if l.state.Edited() < n.forgotten {
+	if l.state.Edited() < n.removalsAfter {
 		e.Edits = []*edit.Edit{l.forgottenEdit()}
 	}
 	// One with a list of its own waits for the kept edits, since some may be from before its time.
@@ -266,7 +266,7 @@ func (n *news) addExceptions(lists *shard.Lists, name route.VP, rolled *shard.Li
 // forgottenEdit stands in for the removals that the catalog no longer keeps.
 func (l *Leader) forgottenEdit() *edit.Edit {
 	n := &l.tray.news
-	forgotten := &edit.Edit{Number: n.forgotten, Remove: l.state.CommonBeyond(n.common), Withdrawn: true} // nothing tells any more who removed them
+	forgotten := &edit.Edit{Number: n.removalsAfter, Remove: l.state.CommonBeyond(n.common), Withdrawn: true} // nothing tells any more who removed them
 	for _, vp := range l.state.VPs() {
 		if !vp.Removed && n.emptied(vp.Name) {
 			forgotten.RemoveVPs = append(forgotten.RemoveVPs, vp.Name)

@@ -37,6 +37,9 @@ func (l *Leader) follow(e *shard.Entry) {
 	}
 	upTo, lists := l.align(e)
 	lacking := catalog.EditsAfter(news.edits, l.state.Edited())
+	if removals := catalog.EditsAfter(news.removals, l.state.Edited()); len(removals) > 0 {
+		lacking = slices.Concat(removals, lacking)
+	}
 	if l.addEdits(e, lacking[:len(lacking)-len(catalog.EditsAfter(lacking, upTo))]) && lists != nil {
 		e.Edits, e.Lists = append(e.Edits, &edit.Edit{Number: upTo}), lists // a salvaged catalog may never have had that one
 	}

@@ -29,6 +29,8 @@ type follower struct {
 	term    probe.Term
 	log     [][]byte
 	lost    route.Time
+	// keepsRemovals is for the entries that have the catalog forget edits.
+	keepsRemovals bool
 }
 
 func (f *follower) check(err error) {

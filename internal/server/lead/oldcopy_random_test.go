@@ -78,7 +78,7 @@ func (s *story) lose(nth int) {
 		kept := s.catalog.Edits()
 		last := s.rand.IntN(len(kept))
 		s.tell("keep", len(kept)-last-1)
-		s.catalog.Do(&catalog.Entry{ForgetEdits: kept[last].Number})
+		s.catalog.Do(&catalog.Entry{ForgetEdits: kept[last].Number, KeepRemovals: s.keepsRemovals})
 	}
 	from := s.rand.IntN(len(s.copies))
 	s.tell("back to", from)
@@ -89,7 +89,7 @@ func (s *story) lose(nth int) {
 		s.check(err)
 	}
 	for _, vp := range s.VPs() {
-		if s.forked[from] && vp.Own != nil { // nothing tells whether those were removed or lost: see second-loss-revives
+		if s.forked[from] && vp.Own != nil && !s.keepsRemovals { // nothing then tells whether those were removed or lost
 			for d := range routeset.Dests(vp.Own) {
 				s.unsure[vp.Name] = append(s.unsure[vp.Name], s.Table().Addr(d))
 			}
@@ -106,12 +106,17 @@ func (s *story) lose(nth int) {
 }
 
 func TestAfterAnyEditsAndLossesAShardTracksWhatIsWanted(t *testing.T) {
+	t.Run("with removals", func(t *testing.T) { playStories(t, true) })
+	t.Run("without", func(t *testing.T) { playStories(t, false) })
+}
+
+func playStories(t *testing.T, keepsRemovals bool) {
 	var shortest string
 	var failed int
 	for seed := range uint64(3000) {
 		s := &story{follower: newFollower(t), rand: rand.New(rand.NewPCG(seed, 0)), copies: [][][]byte{nil}}
 		s.model = tracked{map[route.Addr]bool{}, map[route.VP]map[route.Addr]bool{}, map[route.VP]bool{}}
-		s.forked, s.unsure = map[int]bool{}, map[route.VP][]route.Addr{}
+		s.forked, s.unsure, s.keepsRemovals = map[int]bool{}, map[route.VP][]route.Addr{}, keepsRemovals
 		if wrong := s.play(); wrong != "" {
 			if failed++; shortest == "" || len(wrong) < len(shortest) {
 				shortest = wrong

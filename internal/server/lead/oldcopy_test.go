@@ -13,6 +13,7 @@ import (
 )
 
 // goneBack returns a shard that has gone on from a copy made between two stories, once their edits were forgotten.
+// The catalog has kept none of their removals, as before the third cluster version, unless a story sets keepsRemovals.
 func goneBack(t *testing.T, before, since func(*follower)) *follower {
 	f, old := newFollower(t), newFollower(t)
 	before(f)
@@ -24,7 +25,7 @@ func goneBack(t *testing.T, before, since func(*follower)) *follower {
 func (f *follower) goBackTo(old *follower) *follower {
 	f.catchUp()
 	f.round()
-	f.catalog.Do(&catalog.Entry{ForgetEdits: f.Edited()})
+	f.catalog.Do(&catalog.Entry{ForgetEdits: f.Edited(), KeepRemovals: f.keepsRemovals})
 	f.State, f.rows = old.State, old.rows
 	for f.round(); f.Edited() < f.catalog.ForgottenEdits(); {
 		f.round()
@@ -202,4 +203,27 @@ func TestAListRemovesARowThatLeftAndCameBackSinceACopyFromBeforeTheUpgrade(t *te
 	f.list(byList, nil, -2)
 	f.catchUp()
 	f.wantAt("a", 1, 3)
+}
+
+func TestAnOldCopyLosesWhatWasRemovedFromALongListOfItsOwn(t *testing.T) {
+	all, at := bareRows(2*rollAddrs), []route.VP{"a"}
+	goneBack(t, func(f *follower) { f.keepsRemovals = true; f.edit(catalog.Listing{VPs: at, Add: all}) },
+		func(f *follower) { f.edit(catalog.Listing{VPs: at, Remove: all[:1]}) }).wantRowsFrom("a", 1, len(all))
+}
+
+func TestABetterCopyAtASecondLossLosesAnImportThatWasRemoved(t *testing.T) {
+	afterABetterCopy(t, func(f *follower) { f.keepsRemovals = true; f.imports("a", 2) }).wantAt("a", 1)
+}
+
+// The last of them is also the last edit that was forgotten, and each takes an entry of its own.
+func TestAnOldCopyGetsItsListsAfterRemovalsThatTakeManyEntries(t *testing.T) {
+	all, at := bareRows(3*editedAtOnce), []route.VP{"a"}
+	goneBack(t, func(f *follower) {
+		f.keepsRemovals = true
+		f.edit(catalog.Listing{VPs: at, Add: all[:len(all)-1]})
+	}, func(f *follower) {
+		f.edit(catalog.Listing{VPs: at, Add: all[len(all)-1:]})
+		f.edit(catalog.Listing{VPs: at, Remove: all[:editedAtOnce]})
+		f.edit(catalog.Listing{VPs: at, Remove: all[editedAtOnce : 2*editedAtOnce]})
+	}).wantRowsFrom("a", 2*editedAtOnce, len(all))
 }

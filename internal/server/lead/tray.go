@@ -42,6 +42,9 @@ type news struct {
 	placement catalog.Placement
 	// forgotten is the number of the last edit before those.
 	forgotten uint64
+	// removals are what is left of the forgotten edits after removalsAfter.
+	removals      []*edit.Edit
+	removalsAfter uint64
 	// roll is what rollSetting says. It is replaced and never modified.
 	roll        roll
 	rollSetting []byte
@@ -85,6 +88,7 @@ func (l *Leader) Brief(cat *catalog.State) {
 	t.news.rules, t.news.origins, t.news.weights, t.news.hints = cat.Rules(), cat.Origins(), cat.Weights(), cat.Hints()
 	t.news.edits, t.news.common, t.news.briefed = cat.Edits(), cat.Common(), true
 	t.news.placement, t.news.forgotten = cat.Placement(), cat.ForgottenEdits()
+	t.news.removalsAfter, t.news.removals = cat.Removals()
 	t.news.readRoll(cat.Setting(rollKey(l.cfg.Plan.Shard)))
 	if t.news.wants = cat.Wanted() != nil; first {
 		l.noteExceptions(cat)

@@ -44,6 +44,8 @@ type Entry struct {
 	// Edit is numbered, and kept for the shards until a later entry's ForgetEdits reaches that number.
 	Edit        *edit.Edit `cbor:"31,keyasint,omitempty"`
 	ForgetEdits uint64     `cbor:"32,keyasint,omitempty"`
+	// KeepRemovals goes with ForgetEdits, from the third cluster version on.
+	KeepRemovals bool `cbor:"35,keyasint,omitempty"`
 	// Listing becomes an edit.
 	Listing *Listing `cbor:"33,keyasint,omitempty"`
 	// Wants has the catalog record who wants each destination, from this entry on. It begins with the second cluster version.
@@ -184,7 +186,7 @@ func (s *State) do(e *Entry) Outcome {
 	default:
 		s.label(e.Labels)
 	}
-	s.forgetEdits(e.ForgetEdits)
+	s.forgetEdits(e.ForgetEdits, e.KeepRemovals)
 	if e.Rules != nil {
 		if s.rules = s.rules.with(e.Rules); s.wanted != nil {
 			s.rules.date(e.Rules, s.now)

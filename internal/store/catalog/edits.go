@@ -20,6 +20,39 @@ type edits struct {
 	Last   uint64       `cbor:"3,keyasint,omitempty"`
 	// Forgotten is the number of the last edit that is no longer kept.
 	Forgotten uint64 `cbor:"4,keyasint,omitempty"`
+	// Removals begin with the third cluster version.
+	Removals *removals `cbor:"5,keyasint,omitempty"`
+}
+
+// removals are the forgotten edits after a number, less their additions. A shard that goes on from an old copy can learn what it lacks
+// from what is wanted now. But nothing else tells a path that was removed from one that was imported, and is known only to the copy.
+type removals struct {
+	After uint64       `cbor:"1,keyasint,omitempty"`
+	Kept  []*edit.Edit `cbor:"2,keyasint,omitempty"`
+}
+
+// removalsKept bounds their Size, and so holds them to some 16 MB.
+const removalsKept = 1 << 20
+
+// with leaves r as it is.
+func (r removals) with(forgotten []*edit.Edit) *removals {
+	r.Kept = slices.Clone(r.Kept)
+	for _, e := range forgotten {
+		rest := *e
+		rest.Add, rest.Fresh = nil, 0
+		// Bringing a vantage point back stays with its removal.
+		rest.AddVPs = slices.DeleteFunc(slices.Clone(e.AddVPs), func(vp route.VP) bool { return !slices.Contains(e.Removed, vp) })
+		if len(rest.Remove)+len(rest.RemoveVPs)+len(rest.AddVPs) > 0 {
+			r.Kept = append(r.Kept, &rest)
+		}
+	}
+	size := 0
+	for i, e := range slices.Backward(r.Kept) {
+		if size += e.Size(); size > removalsKept {
+			return &removals{e.Number, slices.Clone(r.Kept[i+1:])}
+		}
+	}
+	return &r
 }
 
 // Common returns the destinations that a new vantage point starts with, sorted. The slice may be kept.
@@ -38,6 +71,14 @@ func (s *State) LastEdit() uint64 {
 
 // ForgottenEdits returns the number of the latest edit that is forgotten, or zero. Only a shard that is new, emptied or salvaged can lack it.
 func (s *State) ForgottenEdits() uint64 { return s.edits.Forgotten }
+
+// Removals returns what the forgotten edits after some number removed, in order. The slice may be kept.
+func (s *State) Removals() (after uint64, kept []*edit.Edit) {
+	if r := s.edits.Removals; r != nil {
+		return r.After, slices.Clip(r.Kept)
+	}
+	return s.edits.Forgotten, nil
+}
 
 // Edits returns those that are not forgotten, in order. The slice may be kept.
 func (s *State) Edits() []*edit.Edit { return slices.Clip(s.edits.Kept) }
@@ -91,10 +132,16 @@ func (s *State) takeEdit(e edit.Edit) uint64 {
 	return e.Number
 }
 
-func (s *State) forgetEdits(upTo uint64) {
-	if upTo != 0 {
-		s.edits.Kept, s.edits.Forgotten = slices.Clone(EditsAfter(s.edits.Kept, upTo)), max(s.edits.Forgotten, upTo)
+func (s *State) forgetEdits(upTo uint64, keepRemovals bool) {
+	if upTo == 0 {
+		return
 	}
+	e, kept := &s.edits, EditsAfter(s.edits.Kept, upTo)
+	after, earlier := s.Removals()
+	if e.Removals = nil; keepRemovals {
+		e.Removals = removals{after, earlier}.with(e.Kept[:len(e.Kept)-len(kept)])
+	}
+	e.Kept, e.Forgotten = slices.Clone(kept), max(e.Forgotten, upTo)
 }
 
 // adoptOldCommon takes the common list from format 1's setting, which lasts until the first edit of the list.

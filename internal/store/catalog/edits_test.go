@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -56,6 +57,20 @@ func TestAnAddReplacesLabelsEvenWithNone(t *testing.T) {
 		}
 		if labels, weight := s.Labels(dests[0]), s.Weights().Of(dests[0]); (labels != nil) != c.stay || (weight == 5) != c.stay {
 			t.Errorf("%s: it has %v, and a weight of %v", story, labels, weight)
+		}
+	}
+}
+
+func TestTheLatestRemovalsOutlastTheirEdits(t *testing.T) {
+	s, many := New(), make([]route.Addr, removalsKept/2)
+	var numbers []uint64
+	for i, e := range []*edit.Edit{{Remove: many[:1]}, {Remove: many}, {VPs: []route.VP{"a"}, Add: many[:1]}, {RemoveVPs: []route.VP{"a"}}, {Remove: many}} {
+		numbers = append(numbers, s.Do(&Entry{Edit: e}).Edit)
+		s.Do(&Entry{ForgetEdits: numbers[i], KeepRemovals: i > 0})
+		restart(t, s)
+		after, kept := s.Removals()
+		if got, want := [2]int{slices.Index(numbers, after), len(kept)}, [][2]int{{0, 0}, {0, 1}, {0, 1}, {0, 2}, {1, 2}}[i]; got != want {
+			t.Errorf("after edit %d it has %d, from after edit %d", i, got[1], got[0])
 		}
 	}
 }
