@@ -219,3 +219,15 @@ func TestASyncGoesOnBesideEditsOfDestinations(t *testing.T) {
 		t.Error("got", got)
 	}
 }
+
+func TestARowFromBeforeTheRecordOfWantsIsNamedWhenItLeavesTheList(t *testing.T) {
+	for _, row := range []string{"10.0.0.1", "10.0.0.0/24"} {
+		s := New()
+		record, _ := codec.Marshal(map[int][]string{4: {row}})
+		s.Do(&Entry{Swap: &Swap{Key: ListKey, New: record}})
+		s.Do(listing(row))
+		if _, said := play(t, s, "list "+row+" 10.1.0.1; list -"+row+" -10.1.0.1"); !strings.HasPrefix(said, row+" has left the list") || strings.Contains(said, "10.1.0.1") {
+			t.Errorf("it says %q", said)
+		}
+	}
+}

@@ -229,12 +229,19 @@ func (c *change) withdraw(rows []Row) {
 	for _, r := range rows {
 		addr, own := r.First(), WantOf(c.by, r)
 		if c.by == List {
-			c.take(addr, c.where, Want.presumed)
+			c.tellOfOld(r, addr, c.take(addr, c.where, Want.presumed))
 		}
 		if own.Chosen {
 			addr = c.targetOf(r.Prefix)
 		}
-		c.take(addr, c.where, func(w Want) bool { return w.By == own.By && w.Bits == own.Bits && w.Chosen == own.Chosen })
+		c.tellOfOld(r, addr, c.take(addr, c.where, func(w Want) bool { return w.By == own.By && w.Bits == own.Bits && w.Chosen == own.Chosen }))
+	}
+}
+
+// tellOfOld names a row that leaves the list, if it is from before any record of who wanted it.
+func (c *change) tellOfOld(r Row, addr route.Addr, taken Wants) {
+	if c.by == List && c.wants[addr] == nil && slices.ContainsFunc(taken, func(w Want) bool { return w.Since == 0 }) {
+		c.warnings.Addf("%v has left the list, and is removed. If you had also added it by hand, before release 0.4.0 recorded that, add it again.", r)
 	}
 }
 
