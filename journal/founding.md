@@ -38,3 +38,27 @@ Any wait is shorter than some cut. So the rest is for `peers` that name a majori
 
 Seed 89 of `plain` showed another way to two clusters, once elections' timing had changed. The first server founded one and was cut off before anyone heard. It was wiped, and founded another. Then it got its old disk back, and was of "another cluster" for good.
 A disk that has seen no election holds nothing, so it is now taken for empty (`TestADiskFromAFoundingThatNobodyHeardOfJoinsTheLaterOne`).
+
+## Growth is the unsafe step
+
+The key's age left its first day open, and `--found` in a unit's command for ever. That first day is just when people try one server, and then add two.
+
+A wiped founder does harm only if the servers outside its `peers` can go on without it. That is never so at a founding. It becomes so at a `servers add`, which is a moment at which an operator is there to be asked.
+
+| Option | What breaks | Verdict |
+|---|---|---|
+| Always ask for `--found`, or for a command against running servers | Every documented first start, and every script that waits for `/readyz` | No |
+| A ticket beside the first admin token, which the command line spends | Every program that begins with HTTP | No |
+| Refuse any growth until `peers` name a majority | The documented way to grow, for ever, though an old key is safe | No |
+| **Refuse a growth only while some server may still found, and only if the rest would be a majority** | One restart, in the key's first day, at the third server. The manual asked for it afterwards anyway | Chosen |
+
+Going from one server to two is let through. The second cannot take writes alone, so there is never more than one cluster that does, and moving to a new machine needs no extra step.
+With no key nothing is asked. Every member is then on one machine, so a wipe of it leaves no rest, and a deleted directory is covered by the note. A new `--data` at an old address is an operator's act.
+
+**Left.** A member that does not answer at the time is not asked. A removal is never refused, so founders that were removed, wiped and started again within the key's first day can found a cluster with one that stayed and was wiped too.
+
+## An image from before the growth
+
+A machine that is rolled back whole has the settings, files and key of a lone server that was merely off. No leave is involved, since it founds nothing.
+The only input that can differ is a caller's memory. We designed a header by which probers and the Go client would say how large they had last seen this cluster, and did not build it.
+It protects a caller only until that restarts, and the writes that matter most, an exclusion or a pause, come from a command that remembers nothing. So `founder-rolled-back` stays.

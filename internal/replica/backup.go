@@ -26,9 +26,10 @@ type backupHeader struct {
 	// Losses are those that were accepted, since the data still lacks what they cost.
 	Losses []roster.Loss `cbor:"6,keyasint,omitempty"`
 	// Version, Replicas and FirstShards are as in the roster.
-	Version     int `cbor:"7,keyasint,omitempty"`
-	Replicas    int `cbor:"8,keyasint,omitempty"`
-	FirstShards int `cbor:"9,keyasint,omitempty"`
+	Version     int           `cbor:"7,keyasint,omitempty"`
+	Replicas    int           `cbor:"8,keyasint,omitempty"`
+	FirstShards int           `cbor:"9,keyasint,omitempty"`
+	Source      roster.Source `cbor:"10,keyasint,omitzero"`
 }
 
 const (
@@ -64,6 +65,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		return ErrStopped // the status of a stopped server has no losses
 	}
 	header := backupHeader{Shards: len(stills) - 1, Lineage: lineage, Losses: status.Losses, Version: n.Version(), Replicas: status.Replicas, FirstShards: n.FirstShards()}
+	header.Source = roster.Source{Cluster: status.Cluster, Servers: n.Names()}
 	return writeBackup(w, header, func(id GroupID, out io.Writer) error {
 		defer stills[id].release()
 		return stills[id].write(out)

@@ -120,6 +120,9 @@ type Clock interface {
 	Witness(route.Time)
 	// Hear takes the Wall of another server. The members are nil while they are not known.
 	Hear(from, self roster.ID, wall route.Time, members []roster.ID)
+	// Callers is the time by the clocks of this server's callers, or zero. HearCallers takes that of another member.
+	Callers() route.Time
+	HearCallers(from roster.ID, t route.Time)
 	// Found says that this server has founded a cluster of these members, all of whom it has heard.
 	Found(members []roster.ID)
 }
@@ -397,12 +400,7 @@ func (n *Node) FirstShards() int { return n.roster.Load().FirstShards() }
 func (n *Node) Losses() []roster.Loss { return n.roster.Load().Losses }
 
 // Names returns those of the cluster's members.
-func (n *Node) Names() (names []string) {
-	for _, s := range n.roster.Load().Servers {
-		names = append(names, s.Name)
-	}
-	return names
-}
+func (n *Node) Names() []string { return n.roster.Load().Names() }
 
 // Status describes the cluster as this server sees it.
 func (n *Node) Status() Status {
@@ -431,6 +429,14 @@ func (n *Node) Cluster() (id uint64, restored bool) {
 		return genesis.Cluster, genesis.Restored
 	}
 	return 0, false
+}
+
+// Source returns the cluster that this one was restored from, if that is known.
+func (n *Node) Source() roster.Source {
+	if genesis := n.genesis.Load(); genesis != nil {
+		return genesis.Source
+	}
+	return roster.Source{}
 }
 
 // ReceivedBytes returns the size of all packets and beacons that have come.

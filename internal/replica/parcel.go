@@ -21,6 +21,8 @@ type parcel struct {
 	Wall route.Time `cbor:"3,keyasint,omitempty"`
 	// Reached is its reading of the cluster's. After a time without a quorum, that is later than any log.
 	Reached route.Time `cbor:"4,keyasint,omitempty"`
+	// Callers is the time by its callers' clocks. Release 0.4.0 does not say.
+	Callers route.Time `cbor:"5,keyasint,omitempty"`
 }
 
 // onlyMessages begins a frame that holds a packet with nothing but Raft's messages. Thousands go by each second,

@@ -57,7 +57,7 @@ func Restore(cfg Config, backup io.Reader) error {
 		return fmt.Errorf("%s is not empty: restore into a new directory", cfg.Dir)
 	}
 	id := rand.Uint64() | 1
-	genesis := &roster.Genesis{Cluster: id, Roster: founders, Restored: true, Lineage: cmp.Or(cfg.NewLineage, id)}
+	genesis := &roster.Genesis{Cluster: id, Roster: founders, Restored: true, Lineage: cmp.Or(cfg.NewLineage, id), Source: header.Source}
 	if cfg.KeepLineage {
 		genesis.Lineage = header.Lineage
 	}

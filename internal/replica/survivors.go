@@ -112,6 +112,9 @@ func (s *salvage) describe(some *roster.Roster, lineage uint64) backupHeader {
 		}
 		if known != nil && known.Index > newest {
 			newest, h.Losses, h.Replicas = known.Index, known.Roster.Losses, known.Roster.Replicas
+			if from.server != nil {
+				h.Source = roster.Source{Cluster: from.server.Genesis.Cluster, Servers: known.Roster.Names()}
+			}
 			h.Version, h.Shards = max(h.Version, known.Roster.Version), max(h.Shards, known.Roster.Shards())
 		}
 		// Shards may have been added by a roster that can no longer be read.

@@ -95,7 +95,7 @@ func (n *Node) serve(receive func(*bufio.Reader) error) http.HandlerFunc {
 func (n *Node) dispatch(c *core.Node, packet *core.Packet) {
 	p := &parcel{Packet: packet}
 	if packet.Report != nil && n.cfg.Clock != nil {
-		p.Wall, p.Reached = n.cfg.Clock.Wall(), n.cfg.Clock.Reached()
+		p.Wall, p.Reached, p.Callers = n.cfg.Clock.Wall(), n.cfg.Clock.Reached(), n.cfg.Clock.Callers()
 	}
 	n.linkFor(packet, n.way(c.Name(packet.To)).Via).send(p)
 }
@@ -138,6 +138,7 @@ func (n *Node) receive(c *core.Node, p *parcel) {
 				members = nil
 			} else {
 				n.cfg.Clock.Witness(p.Reached)
+				n.cfg.Clock.HearCallers(p.Packet.From, p.Callers)
 			}
 			n.cfg.Clock.Hear(p.Packet.From, p.Packet.To, p.Wall, members)
 		}

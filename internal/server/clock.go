@@ -2,12 +2,14 @@ package server
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/link"
 )
@@ -39,19 +41,36 @@ func (r *replicas) keepTime(ctx context.Context) {
 // hearCallers comes before the gate, which needs the time. A caller can only confirm this server's wall clock, or fail to.
 func (r *replicas) hearCallers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if r.clock.Lone() {
-			if ms, _ := strconv.ParseInt(req.Header.Get(link.ClockHeader), 10, 64); ms > 0 {
-				r.clock.HearCaller(route.TimeOf(time.UnixMilli(ms)))
+		if ms, _ := strconv.ParseInt(req.Header.Get(link.ClockHeader), 10, 64); ms > 0 && !fromServer(req) {
+			host, _, _ := net.SplitHostPort(req.RemoteAddr)
+			wall := route.TimeOf(time.UnixMilli(ms))
+			if r.clock.NoteCaller(host, wall); r.clock.Lone() {
+				r.clock.HearCaller(wall)
 			}
 		}
 		if strings.HasPrefix(req.URL.Path, "/"+api.ChangewatchName+"/") && r.clock.Waiting() {
 			// The log tells how long it was off. If that cannot be read, the call itself will say why.
-			if _, err := r.FreshCatalog(req.Context()); err == nil && holdWhile(req.Context(), r.clock.Outdated) != nil {
+			if _, err := r.FreshCatalog(req.Context()); (err == nil || r.clock.Doubted()) && holdWhile(req.Context(), r.clock.Outdated) != nil {
 				return
 			}
 		}
 		next.ServeHTTP(w, req)
 	})
+}
+
+func fromServer(req *http.Request) bool {
+	return strings.HasPrefix(req.URL.Path, PeerPath) || strings.HasPrefix(req.URL.Path, replica.Path)
+}
+
+var errTimeInDoubt = unavailable("the servers' wall clocks are hours past the last time that the cluster stored, and wait for a prober or a command to confirm that: " +
+	"run `changewatch status` on a machine whose clock is right")
+
+// witnessLog takes the time that a group has reached.
+func (r *replicas) witnessLog(t route.Time) {
+	for last := r.resumed.Load(); t < r.began && int64(t) > last && !r.resumed.CompareAndSwap(last, int64(t)); {
+		last = r.resumed.Load()
+	}
+	r.witness(t)
 }
 
 func holdWhile(ctx context.Context, holds func() bool) error {

@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,4 +104,25 @@ func TestAServerThatRestartsWithAWrongClockTakesTheTimeFromOneThatRan(t *testing
 		}
 		return err == nil
 	})
+}
+
+func TestServersThatAllRestartFarAheadKeepTheRightTime(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, server.Config{Shards: 1, KeyFile: newKeyFile(t)})
+	wantRightTime(t, c)
+	for i := range 3 {
+		c.Stop(i)
+		c.Configure(i, offBy(365*24*time.Hour))
+	}
+	for i := range 3 {
+		c.Run(i)
+	}
+	servertest.Await(t, "a refusal of a caller that tells no time", func() bool {
+		_, err := c.Latest.ListExclusions(t.Context(), &api.ListExclusionsRequest{})
+		if err == nil {
+			t.Fatal("it answers")
+		}
+		return strings.Contains(err.Error(), "a machine whose clock is right")
+	})
+	wantRightTime(t, c)
 }

@@ -34,6 +34,9 @@ func (s *Server) AddServer(ctx context.Context, req *api.AddServerRequest) (*api
 	if name := s.serverAt(ctx, req.GetAddress()); name != req.GetAddress() {
 		return nil, invalid("the server at %s is called %s: a server is added once, under the address that it advertises", req.GetAddress(), name)
 	}
+	if err := s.checkGrowth(ctx, req.GetAddress()); err != nil {
+		return nil, err
+	}
 	return s.changeRoster(ctx, &rosterChange{Address: req.GetAddress()})
 }
 

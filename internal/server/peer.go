@@ -58,6 +58,7 @@ func (s *Server) peerRoutes() {
 	askAnnounced.Handle(s.mux, most, s.announcedHere)
 	askRivals.Handle(s.mux, most, s.rivalsHere)
 	relaySync.Handle(s.mux, maxSyncRequest, s.sync)
+	callSource.Handle(s.mux, most, s.succession.Answer)
 	askLeadership.Handle(s.mux, most, s.leadershipHere)
 }
 

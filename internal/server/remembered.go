@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -73,16 +74,24 @@ func (s *Server) debrief(ctx context.Context, sh *shardReplica, req *probe.SyncR
 
 // restoredAt returns when a prober first called the restored cluster, which may be now.
 func (s *Server) restoredAt(ctx context.Context, restore uint64) (at route.Time, err error) {
-	const key, form = "restored", "%d %d"
-	var noted []byte
-	s.replicas.Catalog(func(c *catalog.State) { noted = c.Setting(key) })
-	var of uint64
-	if _, err := fmt.Sscanf(string(noted), form, &of, &at); err == nil && of == restore {
-		return at, nil
+	at, noted := s.firstCalled(restore)
+	if at == 0 {
+		at = s.replicas.Now()
+		_, err = s.Commit(ctx, &catalog.Entry{Swap: &catalog.Swap{Key: restoredKey, Old: noted, New: fmt.Appendf(nil, restoredForm, restore, at)}})
 	}
-	at = s.replicas.Now()
-	_, err = s.Commit(ctx, &catalog.Entry{Swap: &catalog.Swap{Key: key, Old: noted, New: fmt.Appendf(nil, form, restore, at)}})
 	return at, err
+}
+
+const restoredKey, restoredForm = "restored", "%d %d"
+
+// firstCalled returns what this server's catalog has noted of that, or zero, and the setting.
+func (s *Server) firstCalled(restore uint64) (at route.Time, noted []byte) {
+	s.replicas.Catalog(func(c *catalog.State) { noted = c.Setting(restoredKey) })
+	var of uint64
+	if _, err := fmt.Sscanf(string(noted), restoredForm, &of, &at); err != nil || of != restore {
+		return 0, noted
+	}
+	return at, noted
 }
 
 // firstMemory returns the dates that a vantage point's first prober to remember any has told of. If this is that one, it notes them.
@@ -146,7 +155,16 @@ func (s *Server) forgotten(rules *catalog.Rules, from route.VP, page *probe.Reme
 // recoveredRules returns what status has to say of them.
 func recoveredRules(rules *catalog.Rules, now route.Time) (problems []string) {
 	if rules.Recovered > 0 && now.Sub(rules.RecoveredAt) <= recoveredShownFor {
-		problems = append(problems, fmt.Sprintf("The backup lacked %d of the exclusions that the probers remember. They are in force again: check `changewatch exclusions`.", rules.Recovered))
+		const mostNamed = 10
+		var names []string
+		for _, network := range rules.Unclaimed[:min(len(rules.Unclaimed), mostNamed)] {
+			names = append(names, network.String())
+		}
+		if more := len(rules.Unclaimed) - mostNamed; more > 0 {
+			names = append(names, fmt.Sprint(more, " more"))
+		}
+		problems = append(problems, fmt.Sprintf("The backup lacked %d of the exclusions that the probers remember. These are in force on their word alone: %s. "+
+			"A prober that was away may remember one that you have lifted: check `changewatch exclusions`.", rules.Recovered, strings.Join(names, ", ")))
 	}
 	if rules.RestrainedAt != 0 && now.Sub(rules.RestrainedAt) <= recoveredShownFor {
 		problems = append(problems, "The backup lacked pauses or lower budgets that the probers remember. They are in force again, until you resume or set a budget: check `changewatch vantage-points`.")

@@ -81,6 +81,7 @@ func TestARestoredClusterExcludesWhatItsProbersRemember(t *testing.T) {
 	present.awaitExclusions(t, 1+since)
 	present.stop()
 
+	c.Stop(0)
 	c = servertest.Plan(t, 1, server.Config{Shards: 2})
 	must(0, server.Restore(c.Config(0), backup))
 	c.Run(0)
@@ -107,6 +108,7 @@ func TestARestoredClusterLeavesAPausedProberPaused(t *testing.T) {
 	p.awaitExclusions(t, 0)
 	p.stop()
 
+	c.Stop(0)
 	c = servertest.Plan(t, 1, server.Config{Shards: 1})
 	must(0, server.Restore(c.Config(0), backup))
 	c.Run(0)
@@ -127,6 +129,7 @@ func TestAPauseComesBackThoughAStandbyCameFirst(t *testing.T) {
 	p.awaitExclusions(t, 0)
 	p.stop()
 
+	c.Stop(0)
 	c = servertest.Plan(t, 1, server.Config{Shards: 1})
 	must(0, server.Restore(c.Config(0), backup))
 	c.Run(0)
@@ -154,6 +157,7 @@ func TestAStandbyBringsBackNoPauseThatTheFirstProberSawLifted(t *testing.T) {
 		must(c.Client.SetPaused(t.Context(), &api.SetPausedRequest{Paused: paused}))
 		obeyed(dirs[paused])
 	}
+	c.Stop(0)
 	c = servertest.Plan(t, 1, server.Config{Shards: 1})
 	must(0, server.Restore(c.Config(0), backup))
 	if c.Run(0); obeyed(dirs[false]) || obeyed(dirs[true]) {

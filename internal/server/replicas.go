@@ -47,6 +47,9 @@ type replicas struct {
 	opened func(*shardReplica)
 	// probedAt is a recent route.Time at which some shard here heard from a prober.
 	probedAt atomic.Int64
+	// began is the wall clock at the start, and resumed the route.Time of the latest entry from before that.
+	began   route.Time
+	resumed atomic.Int64
 
 	// closing is held for reading by every query, so that none is in the rows when the disk closes.
 	closing sync.RWMutex
@@ -92,8 +95,10 @@ func (t *term) live() bool { return t != nil && t.ctx.Err() == nil }
 
 func openReplicas(cfg Config, peers *link.Net, locked func(waited, held time.Duration), opened func(*shardReplica)) (*replicas, error) {
 	r := &replicas{peers: peers, streams: streamClient(cfg), started: time.Now(), uptime: clock.Uptime(), opened: opened}
+	r.began = route.TimeOf(cfg.WallClock())
 	r.clock = clock.New(r.mono, cfg.WallClock, cfg.Log)
 	r.clock.DoubtLone()
+	r.clock.AwaitLog(cfg.key == nil)
 	rc := cfg.replicaConfig()
 	rc.Client, rc.Machine, rc.Clock, rc.Locked = r.streams, r.machine, r.clock, locked
 	dir, err := filepath.Abs(cfg.Dir)
@@ -125,7 +130,7 @@ func (c Config) replicaConfig() replica.Config {
 	}
 	return replica.Config{
 		Dir: c.Dir, Name: c.Advertise, Peers: urls, Locate: locate, Shards: c.Shards, Replicas: c.Replicas,
-		JoinOnly:  c.key != nil && !c.key.IsNew(c.WallClock()) && !c.Found,
+		JoinOnly:  !c.mayFound(),
 		TrustDisk: c.TrustDisk, KeepLineage: c.KeepCredentials, Log: c.Log, FS: c.fs, LatestVersion: c.LatestVersion,
 	}
 }
@@ -141,13 +146,16 @@ func streamClient(cfg Config) *http.Client {
 func (r *replicas) machine(g *replica.Group) (kv.Machine, replica.Observer) {
 	if g.ID() == replica.Catalog {
 		c := &catalogReplica{state: catalog.New()}
-		c.join(r, g, func() { r.witness(c.state.Now()) })
+		c.join(r, g, func() {
+			r.witnessLog(c.state.Now())
+			r.clock.LogRead() // it may be empty
+		})
 		r.catalog = c
 		return catalogMachine{c.state, &r.catalogRows}, c
 	}
 	s := &shardReplica{index: int(g.ID() - replica.Shard(0)), state: shard.New(), horizon: horizon.Horizon{Span: shard.UnheardAfter}}
 	s.state.Unwatched = true
-	s.join(r, g, func() { r.witness(s.state.Now()) })
+	s.join(r, g, func() { r.witnessLog(s.state.Now()) })
 	r.shards.Add(s)
 	r.opened(s)
 	return s.state, s
@@ -227,7 +235,9 @@ func (m *member) fresh(ctx context.Context) (route.Time, error) {
 	defer cancel()
 	switch err := m.group.Read(wait); {
 	case err == nil:
-		m.read(m.witness)
+		if m.read(m.witness); m.all.clock.Doubted() {
+			return 0, errTimeInDoubt
+		}
 		return m.all.clock.Now(asked), nil
 	case errors.Is(err, replica.ErrNotHosted):
 		return 0, query.ErrElsewhere

@@ -48,6 +48,7 @@ func TestARestoredClusterUsesNoEventIDThatALostOneMayHave(t *testing.T) {
 	var last uint64
 	for restores := range 3 {
 		if restores > 0 {
+			c.Stop(0)
 			c = servertest.Plan(t, 1, server.Config{Shards: 1})
 			must(0, server.Restore(c.Config(0), bytes.NewReader(file.Bytes())))
 			c.Run(0)
@@ -71,6 +72,7 @@ func TestALoneRestoredServerDoesNotNumberEventsFromTheBackupsTime(t *testing.T) 
 	must(c.Client.SetPaused(t.Context(), &api.SetPausedRequest{}))
 	must(0, c.Client.TakeBackup(t.Context(), false, func(write func(io.Writer) error) error { return write(file) }))
 
+	c.Stop(0)
 	c = servertest.Plan(t, 1, server.Config{Shards: 1})
 	must(0, server.Restore(c.Config(0), file))
 	restored := time.Now()

@@ -31,6 +31,7 @@ import (
 	"changewatch.dev/changewatch/internal/server/metrics"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/room"
+	"changewatch.dev/changewatch/internal/server/succession"
 	"changewatch.dev/changewatch/internal/server/wanted"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/web"
@@ -52,6 +53,7 @@ type Server struct {
 	offers sync.Map
 	// debriefing is used only in a restored cluster.
 	debriefing debriefing
+	succession *succession.Watch
 	// rosterChanges have a line of their own, since one may wait long for the one before.
 	catalogWrites, rosterChanges line
 	// pool and adder are set while this server leads the catalog.
@@ -100,6 +102,7 @@ func Open(cfg Config) (*Server, error) {
 		s.feeds.Close()
 		return nil, errors.Join(err, s.listener.Close())
 	}
+	s.succession = s.watchSuccession()
 	s.Service = query.New(s.replicas)
 	s.Sieve = s.SieveUnreachable
 	s.Places = s.Desk
@@ -186,13 +189,14 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.keepCounting(work) })
 	workers.Go(s.replicas.onceTimed(work, s.keepHouse))
 	workers.Go(func() { s.replicas.keepTime(work) })
-	workers.Go(s.replicas.onceTimed(work, s.Attend))
+	workers.Go(func() { s.succession.Run(work) })
+	workers.Go(s.replicas.onceTimed(work, func(ctx context.Context) { s.succession.WhileSole(ctx, s.Attend) }))
 	workers.Go(s.replicas.onceTimed(work, func(ctx context.Context) { s.Gauge(ctx, s) }))
 	workers.Go(func() { s.respellPeers(work) })
 	workers.Go(func() { s.feeds.Run(work) })
 	workers.Go(func() { s.door.Run(work) })
 
-	web, served := httpServer(work, s.cfg, withGrownStack(s.replicas.hearCallers(s.gate.Wrap(s.mux)))), make(chan error, 1)
+	web, served := httpServer(work, s.cfg, withGrownStack(s.replicas.hearCallers(s.gate.Wrap(s.unlessSucceeded(s.mux))))), make(chan error, 1)
 	workers.Go(func() {
 		if s.cfg.listenTLS != nil {
 			served <- web.ServeTLS(wanted.Listener(s.listener), "", "")

@@ -29,12 +29,21 @@ func (s *Server) serverAt(ctx context.Context, address string) string {
 
 // askName returns what the server at an address calls itself, or "".
 func (s *Server) askName(ctx context.Context, address string) string {
-	ctx, cancel := context.WithTimeout(ctx, statusWait)
-	defer cancel()
-	if it, err := askLeadership.Call(ctx, s.peers, address, &struct{}{}); err == nil {
+	if it := s.askAbout(ctx, address); it != nil {
 		return it.Name
 	}
 	return ""
+}
+
+// askAbout returns what the server at an address says of itself, or nil.
+func (s *Server) askAbout(ctx context.Context, address string) *leadership {
+	ctx, cancel := context.WithTimeout(ctx, statusWait)
+	defer cancel()
+	it, err := askLeadership.Call(ctx, s.peers, address, &struct{}{})
+	if err != nil {
+		return nil
+	}
+	return it
 }
 
 // respellPeers finds out, until ctx ends, which peers were given by another address than they advertise.

@@ -19,6 +19,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/server/succession"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -44,13 +45,16 @@ type leadership struct {
 	Removed       []string   `cbor:"16,keyasint,omitempty"`
 	Started       route.Time `cbor:"15,keyasint,omitempty"`
 	Advice        string     `cbor:"18,keyasint,omitempty"`
-	// Name is the address that it advertises. Servers of 0.3.0 do not say.
+	// Name is the address that it advertises.
 	Name string `cbor:"19,keyasint,omitempty"`
+	// Founders are the servers with which it would found a cluster after a wipe. Servers of 0.4.0 do not say.
+	Founders []string `cbor:"30,keyasint,omitempty"`
 }
 
 func (s *Server) leadershipHere(_ context.Context, _ *struct{}) (*leadership, error) {
 	node := s.Node().Status()
 	res := &leadership{Version: Version(), Ready: node.Ready, Unlisted: node.Unlisted, Removed: node.Removed, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
+	res.Founders = s.cfg.founders(node)
 	res.LatestVersion, res.Started, res.Advice, res.Name = node.LatestVersion, s.started, node.Advice, s.cfg.Advertise
 	for _, l := range s.leaders.All() {
 		if ld := l.current.Load(); ld != nil {
@@ -151,6 +155,9 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 	res := &api.GetStatusResponse{
 		AsOf: wire.Stamp(v.asOf), Server: s.cfg.Advertise, Version: Version(), Ready: v.node.Ready && v.refusal == nil,
 		Strategy: lead.NameOf(s.cfg.Strategy), Replicas: uint32(v.node.Replicas), Paused: v.rules.Paused, ClusterVersion: uint32(v.node.Version),
+	}
+	if role, why := s.succession.Role(); role != succession.Sole {
+		res.Problems, res.Ready = append(res.Problems, why), res.Ready && role != succession.Replaced
 	}
 	if v.node.Advice != "" {
 		res.Problems = append(res.Problems, v.node.Advice)

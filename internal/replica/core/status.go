@@ -19,6 +19,8 @@ type Status struct {
 	Waiting []string
 	// Advice says why the server is not Ready, and what an operator can do.
 	Advice string
+	// Peers are those of its settings, in order, by the names that they advertise.
+	Peers []string
 	// Unlisted means that the cluster has other servers, but this one's Peers name none, or only a minority.
 	Unlisted bool
 	// Removed names those of its Peers that have left the cluster, and that it may have to wait for at its next start.
@@ -74,7 +76,7 @@ type GroupStatus struct {
 // Status describes the cluster as this server sees it.
 func (n *Node) Status() Status {
 	s := Status{Name: n.cfg.Name, Cluster: n.Cluster(), Replicas: n.Roster().Replicas, Losses: n.Roster().Losses, Unlisted: n.unlisted(), Removed: n.removedPeers()}
-	s.Version, s.LatestVersion = n.version, n.cfg.LatestVersion
+	s.Version, s.LatestVersion, s.Peers = n.version, n.cfg.LatestVersion, n.founders.Names()
 	var missing []roster.ID
 	if n.genesis == nil {
 		missing, s.Groups = n.unanswered(), WaitingGroups(n.Roster().Shards())

@@ -36,6 +36,13 @@ type Genesis struct {
 	// Lineage is zero until a restore starts a new one. Credentials hold only within theirs,
 	// since a backup cannot know which were revoked after it.
 	Lineage uint64 `cbor:"4,keyasint,omitempty"`
+	Source  Source `cbor:"5,keyasint,omitzero"`
+}
+
+// Source is the cluster that a backup was made of. Backups of 0.4.0 and before do not say.
+type Source struct {
+	Cluster uint64   `cbor:"1,keyasint"`
+	Servers []string `cbor:"2,keyasint"`
 }
 
 // Members returns a group's first configuration.

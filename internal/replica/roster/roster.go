@@ -155,6 +155,14 @@ func (r *Roster) Forget(name string) *Roster {
 	return next
 }
 
+// Names returns those of the servers, leaving or not.
+func (r *Roster) Names() (names []string) {
+	for _, s := range r.Servers {
+		names = append(names, s.Name)
+	}
+	return names
+}
+
 // Staying returns the servers that are not leaving.
 func (r *Roster) Staying() []ID {
 	var ids []ID

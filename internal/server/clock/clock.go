@@ -55,11 +55,13 @@ type Clock struct {
 	unproven bool
 	agreed   []offset
 	wrong    bool
+	leaps    leaps
 }
 
 // New returns a Clock that has seen no log and heard nobody.
 func New(mono func() lease.Mono, wall func() time.Time, log *slog.Logger) *Clock {
 	c := &Clock{mono: mono, wall: wall, log: log, cluster: lease.NewClock(0, 0), others: map[roster.ID]reading{}}
+	c.leaps.callers, c.leaps.relayed = map[string]offset{}, map[roster.ID]offset{}
 	c.first = c.read(route.TimeOf(wall())).offset
 	c.own = c.first
 	return c
@@ -99,6 +101,8 @@ func (c *Clock) Witness(t route.Time) {
 	if t != 0 {
 		c.cluster.Witness(c.mono(), t)
 		c.set.Store(true)
+		c.leaps.witnessed.Store(true)
+		c.LogRead()
 	}
 }
 
@@ -144,6 +148,7 @@ func (c *Clock) Hear(from, self roster.ID, wall route.Time, members []roster.ID)
 func (c *Clock) Found(members []roster.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.leaps.unread.Store(false)
 	offsets := []offset{c.own}
 	for _, id := range members {
 		if r, ok := c.others[id]; ok {
@@ -156,7 +161,7 @@ func (c *Clock) Found(members []roster.ID) {
 func (c *Clock) followMost(offsets []offset, members int) {
 	if needed := max(2, members/2+1); len(offsets) >= needed {
 		slices.Sort(offsets)
-		c.believe(offsets[len(offsets)-needed])
+		c.follow(offsets[len(offsets)-needed])
 	}
 }
 
@@ -184,7 +189,7 @@ func (c *Clock) HearCaller(wall route.Time) {
 		c.agreed = []offset{slices.Max(append(c.agreed, agreed))}
 		return
 	}
-	c.believe(agreed)
+	c.follow(agreed)
 }
 
 // DoubtLone keeps a server that seems alone from setting the clock until Leads. Its disk may be from before it had peers.
@@ -199,7 +204,7 @@ func (c *Clock) Leads() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.lone.Load() && len(c.agreed) > 0 {
-		c.believe(c.agreed[0])
+		c.follow(c.agreed[0])
 	}
 	c.unproven, c.agreed = false, nil
 }
@@ -210,17 +215,17 @@ func (c *Clock) Tend(lone bool) {
 	defer c.mu.Unlock()
 	wall := route.TimeOf(c.wall())
 	r := c.read(wall)
-	c.peak = max(c.peak, c.cluster.Now(r.at).Sub(0)-r.at)
+	c.peak = max(c.peak, c.current())
 	// The difference between two readings of a right clock is only rounding and delay.
 	if c.own = c.first; r.offset < c.first-wrongBy/10 {
 		c.own = r.offset
 		c.first = min(c.first, max(r.offset, c.peak))
 	}
 	if c.lone.Store(lone); lone && !c.unproven && !c.called && r.at >= loneWait {
-		c.believe(c.own)
+		c.follow(c.own)
 		c.waited = true
 	}
-	if r.at < loneWait {
+	if c.reconsider(); r.at < loneWait {
 		return
 	}
 	off := wall.Sub(c.cluster.Now(r.at))

@@ -47,6 +47,7 @@ func TestARestoreBringsNoRevokedCredentialBack(t *testing.T) {
 	}
 	must(old.Client.RevokeProber(ctx, &api.RevokeRequest{Name: "ams"}))
 
+	old.Stop(0)
 	c := old.restore(file, false)
 	wantAllEnded := func(c secured) {
 		for _, token := range []string{alice, later, old.key.FirstToken()} {
@@ -62,7 +63,9 @@ func TestARestoreBringsNoRevokedCredentialBack(t *testing.T) {
 
 	// Keeping a later backup's credentials does not revive those that had ended before it.
 	fresh := c.token("alice", api.Role_ROLE_ADMIN)
-	c = c.restore(c.backup(), true)
+	second := c.backup()
+	c.Stop(0)
+	c = c.restore(second, true)
 	wantAllEnded(c)
 	must(c.as(fresh, 0).ListEvents(ctx, &api.ListEventsRequest{}))
 	must(0, c.sync(must(c.enrol("ams", "", c.token("join", api.Role_ROLE_JOIN))).Net, "ams"))

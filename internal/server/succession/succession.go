@@ -1,0 +1,196 @@
+// Package succession keeps a restored cluster, and the one that its backup came from, from both taking writes.
+//
+// The restored servers keep calling the old ones. While those work, the restored cluster is only a copy, as in a drill, and takes no writes.
+// If a prober comes to it while they do not, it has replaced them. They then serve nothing for as long as it calls.
+// Nothing here is for good: stop either cluster, and the other goes on.
+package succession
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	callEvery = time.Second
+	// heardFor outlasts an election, and a few calls that fail.
+	heardFor = 10 * time.Second
+	// calledFor is how long a cluster that is in use calls addresses at which no old server answers. They may be given to others.
+	calledFor = 30 * 24 * time.Hour
+	poll      = 50 * time.Millisecond
+)
+
+// Call goes from a restored server to one of the cluster that it came from.
+type Call struct {
+	Source   uint64 `cbor:"1,keyasint"`
+	From     string `cbor:"2,keyasint"`
+	Replaces bool   `cbor:"3,keyasint,omitempty"`
+}
+
+// Reply is empty unless the server is of that cluster. Its members may have changed since the backup.
+type Reply struct {
+	Works   bool     `cbor:"1,keyasint,omitempty"`
+	Members []string `cbor:"2,keyasint,omitempty"`
+}
+
+// View is what a server knows of its own cluster.
+type View struct {
+	// Cluster is zero until it is known.
+	Cluster uint64
+	Name    string
+	// Works says that the catalog has a leader. Up are the Members that are heard.
+	Works       bool
+	Members, Up []string
+	// Source is the cluster that it was restored from, or zero, and SourceMembers are that one's.
+	Source        uint64
+	SourceMembers []string
+	// InUse says that a prober has come since the restore, and For how long ago.
+	InUse bool
+	For   time.Duration
+}
+
+// Role is what a server's cluster may do.
+type Role int
+
+// A cluster is Sole unless it is known to have a rival.
+const (
+	Sole Role = iota
+	// Copy answers reads, and no more.
+	Copy
+	// Replaced does not even that.
+	Replaced
+)
+
+// Watch is one server's part. Its exported fields are set before use, and it is then safe for concurrent use.
+type Watch struct {
+	View func() View
+	Call func(ctx context.Context, address string, call *Call) (*Reply, error)
+	// Now is a monotonic clock.
+	Now func() time.Duration
+	Log *slog.Logger
+
+	mu sync.Mutex
+	// looked says that the old servers have been called once, or that there are none.
+	looked bool
+	role   Role
+	rival  string
+	until  time.Duration
+	// members has the old servers that the backup did not name.
+	members []string
+}
+
+// Role returns the cluster's role and, unless that is Sole, what to tell an operator.
+func (w *Watch) Role() (Role, string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case w.role == Sole || w.Now() >= w.until:
+		return Sole, ""
+	case w.role == Copy:
+		return Copy, fmt.Sprintf("This cluster was restored from one that still works, at %s, so it takes no writes or results and sends no alerts. "+
+			"To replace that one, stop its servers.", w.rival)
+	}
+	return Replaced, fmt.Sprintf("This cluster was replaced by a restore of its backup, at %s, so it serves nothing. "+
+		"Stop its servers; `changewatch backup` or `salvage` can still read what it took meanwhile. If the restore was a mistake, stop that cluster.", w.rival)
+}
+
+// Looked reports whether Role rests on a look at the old servers. That takes a second at most once the cluster is known.
+func (w *Watch) Looked() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.looked
+}
+
+func (w *Watch) yield(role Role, rival string) {
+	was, _ := w.Role()
+	if was > role {
+		return
+	}
+	w.mu.Lock()
+	w.role, w.rival, w.until = role, rival, w.Now()+heardFor
+	w.mu.Unlock()
+	if _, why := w.Role(); was != role {
+		w.Log.Warn(why)
+	}
+}
+
+// Answer serves a Call.
+func (w *Watch) Answer(_ context.Context, call *Call) (*Reply, error) {
+	own := w.View()
+	if own.Cluster != call.Source {
+		return &Reply{}, nil
+	}
+	if call.Replaces {
+		w.yield(Replaced, call.From)
+	}
+	return &Reply{own.Works, own.Members}, nil
+}
+
+// Run calls the old servers until ctx ends, or there is no more need.
+func (w *Watch) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		own, wait := w.View(), poll
+		if own.Cluster != 0 {
+			answered := w.round(ctx, own)
+			if wait = callEvery; own.Source == 0 || own.For > calledFor && !answered {
+				return
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(wait):
+		}
+	}
+}
+
+// round reports whether any old server answered.
+func (w *Watch) round(ctx context.Context, own View) (answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, callEvery)
+	defer cancel()
+	w.members = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.members, own.SourceMembers))))
+	replies := make([]*Reply, len(w.members))
+	var calls sync.WaitGroup
+	for i, address := range w.members {
+		if !slices.Contains(own.Up, address) {
+			calls.Go(func() { replies[i], _ = w.Call(ctx, address, &Call{own.Source, own.Name, own.InUse}) }) // most are gone
+		}
+	}
+	calls.Wait()
+	for i, r := range replies {
+		if r == nil || r.Members == nil {
+			continue
+		}
+		if answered = true; r.Works && !own.InUse {
+			w.yield(Copy, w.members[i])
+		}
+		w.members = append(w.members, r.Members...)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.looked = true
+	return answered
+}
+
+// WhileSole runs work whenever the cluster is Sole, and ends its context when it no longer is. It returns once ctx has ended.
+func (w *Watch) WhileSole(ctx context.Context, work func(context.Context)) {
+	await := func(ctx context.Context, sole bool) bool {
+		for ; ctx.Err() == nil; time.Sleep(poll) {
+			if role, _ := w.Role(); w.Looked() && (role == Sole) == sole {
+				return true
+			}
+		}
+		return false
+	}
+	for await(ctx, true) {
+		spell, end := context.WithCancel(ctx)
+		go func() {
+			await(spell, false)
+			end()
+		}()
+		work(spell)
+		end()
+	}
+}

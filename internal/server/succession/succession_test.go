@@ -1,0 +1,109 @@
+package succession
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// world has servers that reach each other by name, unless it is cut.
+type world struct {
+	servers map[string]*Watch
+	cut     atomic.Bool
+	calls   atomic.Int64
+}
+
+func (w *world) add(view func() View) *Watch {
+	began := time.Now()
+	s := &Watch{View: view, Now: func() time.Duration { return time.Since(began) }, Log: slog.New(slog.DiscardHandler)}
+	s.Call = func(ctx context.Context, address string, call *Call) (*Reply, error) {
+		if w.calls.Add(1); w.cut.Load() || w.servers[address] == nil {
+			return nil, errors.New("no answer")
+		}
+		return w.servers[address].Answer(ctx, call)
+	}
+	w.servers[view().Name] = s
+	return s
+}
+
+func old(name string, works bool, members ...string) func() View {
+	return func() View { return View{Name: name, Cluster: 1, Works: works, Members: members} }
+}
+
+func restored(inUse bool, since time.Duration) func() View {
+	return func() View {
+		return View{Name: "new", Cluster: 2, Works: true, Source: 1, SourceMembers: []string{"a", "b"}, InUse: inUse, For: since}
+	}
+}
+
+func roles(watches ...*Watch) (all []Role) {
+	for _, w := range watches {
+		role, _ := w.Role()
+		all = append(all, role)
+	}
+	return all
+}
+
+func TestOfTwoClustersThatMeetOneGivesWayUntilTheyPart(t *testing.T) {
+	for name, c := range map[string]struct {
+		works, inUse bool
+		want         []Role
+	}{
+		"a drill":                         {true, false, []Role{Copy, Sole, Sole, Sole}},
+		"survivors that have no quorum":   {false, false, []Role{Sole, Sole, Sole, Sole}},
+		"survivors of a cluster in use":   {true, true, []Role{Sole, Replaced, Replaced, Sole}},
+		"the same, though with no quorum": {false, true, []Role{Sole, Replaced, Replaced, Sole}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := &world{servers: map[string]*Watch{}}
+			all := []*Watch{
+				w.add(restored(c.inUse, 0)), w.add(old("a", c.works, "a", "added")), w.add(old("added", c.works, "a", "added")),
+				w.add(func() View { return View{Name: "b", Cluster: 3, Works: true, Members: []string{"b"}} }), // its address was given to another cluster
+			}
+			go all[0].Run(t.Context())
+			if time.Sleep(time.Minute); !slices.Equal(roles(all...), c.want) {
+				t.Errorf("%s: the roles are %v", name, roles(all...))
+			}
+			w.cut.Store(true)
+			if time.Sleep(heardFor + callEvery); slices.Max(roles(all...)) != Sole {
+				t.Errorf("%s: once apart, the roles are %v", name, roles(all...))
+			}
+		})
+	}
+}
+
+func TestAddressesAreNotCalledForEver(t *testing.T) {
+	w := &world{servers: map[string]*Watch{}}
+	if w.add(restored(true, calledFor+1)).Run(t.Context()); w.calls.Load() != 2 {
+		t.Errorf("it made %d calls", w.calls.Load())
+	}
+}
+
+func TestWorkIsDoneOnlyWhileSole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{servers: map[string]*Watch{}}
+		s := w.add(restored(false, 0))
+		w.add(old("a", true, "a"))
+		var begun, ended atomic.Int64
+		ctx, stop := context.WithCancel(t.Context())
+		go s.Run(ctx)
+		go s.WhileSole(ctx, func(ctx context.Context) {
+			begun.Add(1)
+			<-ctx.Done()
+			ended.Add(1)
+		})
+		for i, want := range [][2]int64{{0, 0}, {1, 0}, {1, 1}, {2, 1}} {
+			w.cut.Store(i%2 == 1)
+			if time.Sleep(time.Minute); [2]int64{begun.Load(), ended.Load()} != want {
+				t.Errorf("in minute %d it has begun %d times, and ended %d", i, begun.Load(), ended.Load())
+			}
+		}
+		stop()
+		time.Sleep(time.Second)
+	})
+}

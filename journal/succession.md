@@ -1,0 +1,40 @@
+# A restored cluster, and the one that it came from
+
+## The problem
+
+After a restore, old servers that still had a majority went on as a cluster. They acknowledged results and writes that the restored one never got.
+[We had argued](what-cannot-be-noticed.md#survivors-of-a-restore) that a restore cannot be told from a drill. A drill had a fault of its own: started with the production settings, the copy sent alerts.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| `restore` refuses while an old member answers, unless given a flag | Not built. The project's own audit, three testers' scripts and the manual's test all restore beside a running cluster, to check a backup, and users will too. It does nothing about survivors that are cut off at that moment |
+| The restored cluster stops the old one | A drill stops production |
+| The restored cluster always gives way | Old machines that are switched on weeks later stop production |
+| **The old one goes on, until a prober has come to the new one while the old did not work** | Chosen |
+
+The operator already tells a drill from a restore: nobody sends the probers to a drill. With a key that takes new join tokens, or `--keep-credentials` and the old addresses.
+The catalog already noted when the first prober came, so nothing new is logged.
+
+## How it works
+
+A backup names its cluster and that one's servers. Each restored server calls them every second, and learns of members that were added since.
+
+- While one says that its catalog has a leader, and no prober has come, the restored cluster is a *copy*. It refuses writes and probers, so it cannot come into use, and it sends no alerts. Writes wait for the first round of calls, a second at most.
+- Once a prober has come, the calls say so. An old server that hears one is *replaced*, and serves only its status and a backup.
+
+Either role lapses 10 s after the last call. We first meant a replaced server to exit and mark its disk. But a lone restored server at a member's address already exits when the old cluster claims it, so both could have stopped for good.
+A role that lapses also makes a mistake cheap: stop the wrong cluster, and the right one goes on.
+
+## What is left
+
+- Two clusters that cannot reach each other both take writes. No protocol can help that, short of a third party. The old one's writes stay in its directories, and its backup still works.
+- An old server that starts takes writes for up to a second, until the next call.
+- A drill on a closed network, with a prober and the production key, replaces production if the two are then connected, until it is stopped. The manual says to give such a copy another key.
+- Two restores of one backup do not know of each other. The calls end after 30 days without an answer, since the addresses may be given to others.
+
+## Tests
+
+`TestARestoredClusterTakesNoWritesWhileItsSourceWorks` has the set-up of the known issue. That test wanted the *old* cluster to refuse, which is the second option above. This one wants exactly one of the two to take writes.
+`TestSurvivorsServeNothingWhileTheClusterThatReplacedThemRuns` has the other order. Seven tests restored beside a running cluster and then probed with the copy. They now stop the old one first, as the manual said.
