@@ -85,6 +85,9 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Seventeen Raft groups in one server](replication.md)
 - [Coming back with an old or empty disk](recovery.md)
 - [When empty servers may found a cluster](founding.md)
+- [A restored cluster, and the one that it came from](succession.md)
+- [A clock that leaps](clock-leaps.md)
+- [Keeping removals in the catalog](kept-removals.md)
 - [A shard that loses all its copies](lost-shards.md)
 - [A shard that starts afresh](afresh.md)
 - [Losses that no server can notice](what-cannot-be-noticed.md)

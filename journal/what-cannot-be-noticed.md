@@ -1,6 +1,6 @@
 # Losses that no server can notice
 
-A server acts on its settings, files, clock and packets. Each case here has a twin in which all four are the same, and in which it must serve. The options were judged by reading; none was built. [Founding](founding.md) has three more such cases.
+A server acts on its settings, files, clock and packets. Each case here has a twin in which all four are the same, and in which it must serve. The options were judged by reading. [Founding](founding.md) has three more such cases.
 
 ## Survivors of a restore
 
@@ -11,6 +11,8 @@ The twin is a drill: a backup is restored on other machines, and the cluster tha
 | The restored cluster tells the old members to stop | A drill would stop production. Survivors that are cut off, which is the usual reason to restore, would not hear it |
 | Probers refuse the older cluster once they have met its successor | It spares only those that have met it, and no client's write. A prober that was lent to a drill would never come back |
 | `restore` refuses while an old member answers | It would catch the plain mistake, at the price of a flag for drills. Backups do not name their members yet. This is the one to try |
+
+The twins do differ, in where the probers go. [What was built](succession.md) goes by that.
 
 ## Every disk goes back
 
@@ -31,3 +33,5 @@ This can be noticed. It is the way back that is hard.
 | Step back | Every new trace would be filed before the stored ones, and no route would change until the time came round again |
 | **Run slow until the wall clocks catch up** | [Built](bugs/clock-stays-ahead.md), at 2%. A minute takes 50 minutes, and an hour two days. A year is out of reach |
 | Keep the inner clock, and subtract a logged offset at every interface | It works at once, but every time in every request, answer, export and alert must pass through it, and two stored moments get one name. It is the only cure for a clock that is days ahead, and is not built |
+
+The leap is now [not made in the first place](clock-leaps.md).

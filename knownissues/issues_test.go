@@ -9,13 +9,11 @@ const (
 
 // issues has a row for each known issue of the manual, by the name that it has there.
 var issues = map[string]show{
-	"founder-alone-again":        founderAloneAgain,
+	"founder-rolled-back":        founderRolledBack,
 	"sure-but-wrong":             goTest("internal/lab/eval", "TestALinkThatBecomesCheaperIsNotTakenForAnothersFailure"),
 	"other-cause-next-round":     goTest("internal/plan/pool", "TestACutBeyondALinkThatHadFailedIsAnotherEvent"),
 	"rationed-refusal-changes":   goTest("internal/plan", "TestEveryPathBehindRationedRefusalsEndsAtTheirRouter"),
-	"old-edit-taken-for-list":    goTest("internal/store/catalog", "TestAListLeavesARowThatWasAlsoAddedByHandBeforeTheUpgrade"),
 	"relapse-after-settling":     goTest("internal/plan", "TestAFailureSoonAfterTheRepairOfASettledOneIsAnEvent"),
-	"security-limits":            goTest("internal/server/auth/gate", "TestACopyOfAStandingTokenDoesNotDisplaceASilentProber"),
 	"one-cause-two-events":       goTest("internal/lab/eval", "Test(ALinkThatFailsSlowlyIsOneEvent|OneLinksFailureIsOneEventOnASmallBudget)"),
 	"work-pages-on-a-guess":      goTest("internal/alert/oncall", "TestWorkThatIsTakenForTheLinkBeforeItDoesNotPage"),
 	"fault-taken-for-work":       goTest("internal/alert/oncall", "TestAFaultThatIsTakenForTheWindowsLinkPages"),
@@ -47,16 +45,9 @@ var issues = map[string]show{
 	"faster-called-slower":       goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":   goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":       goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
-	"loss-revives-removed":       goTest("internal/server/lead", "TestAnOldCopyLosesWhatWasRemovedFromALongListOfItsOwn"),
-	"second-loss-revives":        goTest("internal/server/lead", "TestABetterCopyAtASecondLossLosesAnImportThatWasRemoved"),
-	"lifted-exclusion-returns":   goTest("internal/store/catalog", "TestALateProberBringsBackNoExclusionThatWasLiftedBeforeARestore"),
-	"survivors-take-writes":      survivorsTakeWrites,
 	"all-go-back-unnoticed":      goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
-	"clock-far-ahead":            goTest("internal/server/clock", "TestAClockThatWentFarAheadComesBack"),
 	"over-hop-cap":               goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"settled-outage-pages-again": goTest("internal/plan", "TestAnOutageThatSettlesWithPathsUntracedStaysOneEvent"),
 	"large-repair-closes-late":   goTest("internal/alert/oncall", "TestALargeOutageThatIsWhollyMendedClosesSoonAfterItsHold"),
 	"silent-detour-undoes":       goTest("internal/plan", "TestADetourWhoseRouterFallsSilentIsNoRepair"),
-	"stars-by-import-order":      goTest("internal/store/shard", "TestStarsAreSetAsideThoughALaterImportCameFirst"),
-	"addresses-never-freed":      goTest("internal/store/shard", "TestAddressesAreFreedWithTheirHistory"),
 }

@@ -19,4 +19,4 @@ If all wall clocks are wrongly behind, the cluster drifts towards them, and step
 The first try lost for good what it had lost during a passing jump back, since a server follows no wall clock that jumps ahead. It now follows one as far as the cluster had been.
 It also ran slow during an upgrade, and a model found that a server of 0.3.0 then called every route unheard after 8 minutes. It now waits for cluster version 2 (`TestItKeepsItsRateBesideAnEarlierRelease`).
 
-**Left.** A clock that is days ahead takes months (`clock-far-ahead`). After all servers restart, one that has heard no other dates its status by its log. It says that it is not ready, and knows nothing later.
+**Left.** A clock that is days ahead takes months, so [it no longer leaps there](../clock-leaps.md). After all servers restart, one that has heard no other dates its status by its log. It says that it is not ready, and knows nothing later.

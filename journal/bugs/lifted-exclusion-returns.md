@@ -1,6 +1,6 @@
 # After a restore, a late prober brings back a lifted exclusion
 
-**Found by.** An independent model, testing recovery. It is still open, as `lifted-exclusion-returns`.
+**Found by.** An independent model, testing recovery. It cannot be cured, so `status` names each network that came back.
 
 **How it shows.** An exclusion is lifted after a backup, while one prober is away. The backup is restored. When that prober returns, the network is excluded again, and `status` says so.
 
