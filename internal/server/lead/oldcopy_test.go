@@ -217,7 +217,7 @@ func TestABetterCopyAtASecondLossLosesAnImportThatWasRemoved(t *testing.T) {
 
 // The last of them is also the last edit that was forgotten, and each takes an entry of its own.
 func TestAnOldCopyGetsItsListsAfterRemovalsThatTakeManyEntries(t *testing.T) {
-	all, at := bareRows(3*editedAtOnce), []route.VP{"a"}
+	all, at := bareRows(3*editedAtOnce), []route.VP{"c"}
 	goneBack(t, func(f *follower) {
 		f.keepsRemovals = true
 		f.edit(catalog.Listing{VPs: at, Add: all[:len(all)-1]})
@@ -225,5 +225,5 @@ func TestAnOldCopyGetsItsListsAfterRemovalsThatTakeManyEntries(t *testing.T) {
 		f.edit(catalog.Listing{VPs: at, Add: all[len(all)-1:]})
 		f.edit(catalog.Listing{VPs: at, Remove: all[:editedAtOnce]})
 		f.edit(catalog.Listing{VPs: at, Remove: all[editedAtOnce : 2*editedAtOnce]})
-	}).wantRowsFrom("a", 2*editedAtOnce, len(all))
+	}).wantRowsFrom("c", 2*editedAtOnce, len(all))
 }
