@@ -141,8 +141,11 @@ type GetStatusResponse struct {
 	OpenBackgroundEvents uint32 `protobuf:"varint,25,opt,name=open_background_events,json=openBackgroundEvents,proto3" json:"open_background_events,omitempty"`
 	// The version of the rules that the servers follow. It rises once every server's release has a later one.
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When the data was last written before the servers started, if every one that answers has started since.
+	// If their disks went back, what was saved after this time is lost.
+	ResumedFrom   *timestamppb.Timestamp `protobuf:"bytes,61,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -306,6 +309,13 @@ func (x *GetStatusResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetResumedFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ResumedFrom
+	}
+	return nil
 }
 
 type Server struct {
@@ -1598,7 +1608,7 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x03Ack\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x1a\n" +
 	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\x12\n" +
-	"\x10GetStatusRequest\"\xc3\x05\n" +
+	"\x10GetStatusRequest\"\x82\x06\n" +
 	"\x11GetStatusResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x18\n" +
@@ -1620,7 +1630,8 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x10discovery_left_s\x18\x10 \x01(\x01R\x0ediscoveryLeftS\x12&\n" +
 	"\x0frecheck_bound_s\x18\x11 \x01(\x01R\rrecheckBoundS\x124\n" +
 	"\x16open_background_events\x18\x19 \x01(\rR\x14openBackgroundEvents\x12'\n" +
-	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\"\x82\x02\n" +
+	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12=\n" +
+	"\fresumed_from\x18= \x01(\v2\x1a.google.protobuf.TimestampR\vresumedFrom\"\x82\x02\n" +
 	"\x06Server\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1c\n" +
@@ -1777,26 +1788,27 @@ var file_changewatch_v1_cluster_proto_depIdxs = []int32{
 	30, // 1: changewatch.v1.GetStatusResponse.as_of:type_name -> google.protobuf.Timestamp
 	3,  // 2: changewatch.v1.GetStatusResponse.servers:type_name -> changewatch.v1.Server
 	4,  // 3: changewatch.v1.GetStatusResponse.shards:type_name -> changewatch.v1.Shard
-	30, // 4: changewatch.v1.Server.started_at:type_name -> google.protobuf.Timestamp
-	30, // 5: changewatch.v1.Shard.loss_accepted_at:type_name -> google.protobuf.Timestamp
-	24, // 6: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
-	30, // 7: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
-	30, // 8: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
-	25, // 9: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
-	26, // 10: changewatch.v1.ListVantagePointsRequest.labels:type_name -> changewatch.v1.ListVantagePointsRequest.LabelsEntry
-	30, // 11: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
-	5,  // 12: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
-	27, // 13: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	28, // 14: changewatch.v1.SetPausedRequest.vantage_point_labels:type_name -> changewatch.v1.SetPausedRequest.VantagePointLabelsEntry
-	29, // 15: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
-	11, // 16: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
-	30, // 17: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
-	17, // 18: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	30, // 4: changewatch.v1.GetStatusResponse.resumed_from:type_name -> google.protobuf.Timestamp
+	30, // 5: changewatch.v1.Server.started_at:type_name -> google.protobuf.Timestamp
+	30, // 6: changewatch.v1.Shard.loss_accepted_at:type_name -> google.protobuf.Timestamp
+	24, // 7: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
+	30, // 8: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
+	30, // 9: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
+	25, // 10: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
+	26, // 11: changewatch.v1.ListVantagePointsRequest.labels:type_name -> changewatch.v1.ListVantagePointsRequest.LabelsEntry
+	30, // 12: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 13: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
+	27, // 14: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	28, // 15: changewatch.v1.SetPausedRequest.vantage_point_labels:type_name -> changewatch.v1.SetPausedRequest.VantagePointLabelsEntry
+	29, // 16: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
+	11, // 17: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
+	30, // 18: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
+	17, // 19: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_cluster_proto_init() }

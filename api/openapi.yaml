@@ -1598,6 +1598,12 @@ components:
           type: integer
           title: cluster_version
           description: The version of the rules that the servers follow. It rises once every server's release has a later one.
+        resumed_from:
+          title: resumed_from
+          description: |-
+            When the data was last written before the servers started, if every one that answers has started since.
+             If their disks went back, what was saved after this time is lost.
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
       title: GetStatusResponse
       additionalProperties: false
       description: A server answers this even without a quorum; problems then says so, and the counts leave out what it cannot read.

@@ -19,6 +19,10 @@ The twins do differ, in where the probers go. [What was built](succession.md) go
 The twin is a power cut at the moment when the disks were copied. Only probers and clients have seen more, and neither keeps what was acknowledged.
 For one shard, the other servers are [witnesses](lost-shards.md), up to their last report and sync. To close that 1.5 s they would have to confirm each commit, which makes them replicas. The default, of every shard on every server, is just that.
 
+So `status` says what was seen: once every server that answers has started since the latest entry from before any of their starts, it gives that entry's time. Whoever has put disks back can tell what is missing.
+It is no problem in the list, since an ordinary power cut would raise it too. We first took the time only from each group's first leader. After a rolling restart, an idle shard would then have dated the whole cluster weeks back.
+`TestStatusSaysHowOldTheDataWasWhenEveryServerWentBack` replaces a test that wanted the cluster to refuse, which its twin forbids.
+
 ## A second crash while one of three is down
 
 The twin is a server that comes back on an old disk, having committed entries with the dead one alone. It must wait, and so must this one. A clean stop leaves a seal, which tells them apart.

@@ -45,7 +45,6 @@ var issues = map[string]show{
 	"faster-called-slower":       goTest("internal/alert/digest", "TestPathsThatLeaveACongestedLinkAreNotCalledSlower"),
 	"rationing-host-goes-dark":   goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":       goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
-	"all-go-back-unnoticed":      goTest("internal/lab/chaos", "TestItIsNoticedWhenEveryServerGoesBack"),
 	"over-hop-cap":               goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"settled-outage-pages-again": goTest("internal/plan", "TestAnOutageThatSettlesWithPathsUntracedStaysOneEvent"),
 	"large-repair-closes-late":   goTest("internal/alert/oncall", "TestALargeOutageThatIsWhollyMendedClosesSoonAfterItsHold"),

@@ -65,12 +65,21 @@ func fromServer(req *http.Request) bool {
 var errTimeInDoubt = unavailable("the servers' wall clocks are hours past the last time that the cluster stored, and wait for a prober or a command to confirm that: " +
 	"run `changewatch status` on a machine whose clock is right")
 
-// witnessLog takes the time that a group has reached.
-func (r *replicas) witnessLog(t route.Time) {
-	for last := r.resumed.Load(); t < r.began && int64(t) > last && !r.resumed.CompareAndSwap(last, int64(t)); {
-		last = r.resumed.Load()
+// witness shows the clock the machine's time. The machine must be still.
+func (m *member) witness() {
+	if !m.all.clock.Doubted() { // or new entries could pass for old
+		m.noteResumed()
 	}
-	r.witness(t)
+	if m.all.witness(m.logged()); m.group.ID() == replica.Catalog {
+		m.all.clock.LogRead() // it may be empty
+	}
+}
+
+func (m *member) noteResumed() {
+	t, resumed := int64(m.logged()), &m.all.resumed
+	for last := resumed.Load(); m.term.Load() == nil && t < int64(m.all.began) && t > last && !resumed.CompareAndSwap(last, t); {
+		last = resumed.Load()
+	}
 }
 
 func holdWhile(ctx context.Context, holds func() bool) error {

@@ -62,8 +62,8 @@ type replicas struct {
 type member struct {
 	all   *replicas
 	group *replica.Group
-	// witness shows the clock the machine's time. The machine must be still.
-	witness func()
+	// logged returns the machine's time. The machine must be still.
+	logged func() route.Time
 	// term is the latest in which this server led, and elected is signalled when it changes.
 	term    atomic.Pointer[term]
 	elected chan struct{}
@@ -146,16 +146,13 @@ func streamClient(cfg Config) *http.Client {
 func (r *replicas) machine(g *replica.Group) (kv.Machine, replica.Observer) {
 	if g.ID() == replica.Catalog {
 		c := &catalogReplica{state: catalog.New()}
-		c.join(r, g, func() {
-			r.witnessLog(c.state.Now())
-			r.clock.LogRead() // it may be empty
-		})
+		c.join(r, g, c.state.Now)
 		r.catalog = c
 		return catalogMachine{c.state, &r.catalogRows}, c
 	}
 	s := &shardReplica{index: int(g.ID() - replica.Shard(0)), state: shard.New(), horizon: horizon.Horizon{Span: shard.UnheardAfter}}
 	s.state.Unwatched = true
-	s.join(r, g, func() { r.witnessLog(s.state.Now()) })
+	s.join(r, g, s.state.Now)
 	r.shards.Add(s)
 	r.opened(s)
 	return s.state, s
@@ -175,8 +172,8 @@ func (r *replicas) close() error {
 	return err
 }
 
-func (m *member) join(all *replicas, g *replica.Group, witness func()) {
-	m.all, m.group, m.witness, m.elected = all, g, witness, make(chan struct{}, 1)
+func (m *member) join(all *replicas, g *replica.Group, logged func() route.Time) {
+	m.all, m.group, m.logged, m.elected = all, g, logged, make(chan struct{}, 1)
 }
 
 func (m *member) Applied(_, _ any) { m.witness() }
@@ -206,6 +203,7 @@ func (m *member) Lead(number uint64) {
 	if number == 0 {
 		return
 	}
+	m.noteResumed()
 	m.witness()
 	m.all.clock.Leads()
 	t := &term{number: number}

@@ -49,12 +49,15 @@ type leadership struct {
 	Name string `cbor:"19,keyasint,omitempty"`
 	// Founders are the servers with which it would found a cluster after a wipe. Servers of 0.4.0 do not say.
 	Founders []string `cbor:"30,keyasint,omitempty"`
+	// Resumed is the time of the latest entry that it has from before it Began, by its wall clock. Nor do they say those.
+	Resumed route.Time `cbor:"31,keyasint,omitempty"`
+	Began   route.Time `cbor:"32,keyasint,omitempty"`
 }
 
 func (s *Server) leadershipHere(_ context.Context, _ *struct{}) (*leadership, error) {
 	node := s.Node().Status()
 	res := &leadership{Version: Version(), Ready: node.Ready, Unlisted: node.Unlisted, Removed: node.Removed, Work: map[int]uint64{}, Probers: map[route.VP]lead.Prober{}}
-	res.Founders = s.cfg.founders(node)
+	res.Founders, res.Resumed, res.Began = s.cfg.founders(node), route.Time(s.replicas.resumed.Load()), s.replicas.began
 	res.LatestVersion, res.Started, res.Advice, res.Name = node.LatestVersion, s.started, node.Advice, s.cfg.Advertise
 	for _, l := range s.leaders.All() {
 		if ld := l.current.Load(); ld != nil {
@@ -174,11 +177,26 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 		}
 	})
 	res.Problems = append(res.Problems, recoveredRules(v.rules, v.asOf)...)
+	res.ResumedFrom = wire.Stamp(v.resumedFrom())
 	v.describeServers(res)
 	v.describeShards(res)
 	res.Problems = append(res.Problems, s.crowdedShard(v.censuses)...)
 	v.summarise(s.vantagePoints(v), res)
 	return res, nil
+}
+
+// resumedFrom returns when the data was last written, if every server that answers has started since, and otherwise zero.
+// They cannot tell a power cut from disks that have all gone back, but an operator can.
+func (v *survey) resumedFrom() (last route.Time) {
+	for _, server := range v.servers {
+		last = max(last, server.Resumed)
+	}
+	for _, server := range v.servers {
+		if server.Began <= last {
+			return 0
+		}
+	}
+	return last
 }
 
 func (v *survey) describeServers(res *api.GetStatusResponse) {

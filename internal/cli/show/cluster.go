@@ -24,6 +24,9 @@ func Status(w io.Writer, s *api.GetStatusResponse) {
 	}
 	t.row("Shards", voters(s))
 	t.row("Cluster version", clusterVersion(s))
+	if from := s.GetResumedFrom(); from != nil {
+		t.row("Resumed", fmt.Sprintf("from data last written at %s, %s, after every server had stopped", from.AsTime().Format(time.RFC3339), ago(from, s.GetAsOf())))
+	}
 	for _, shard := range s.GetShards() {
 		if at := shard.GetLossAcceptedAt(); at != nil {
 			t.row("Accepted loss", fmt.Sprintf("shard %d, %s; answers about earlier times may lack its paths", shard.GetIndex(), ago(at, s.GetAsOf())))
