@@ -6,8 +6,8 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/plan/audit"
 	"changewatch.dev/changewatch/internal/plan/pool"
-	"changewatch.dev/changewatch/internal/plan/search"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -20,9 +20,9 @@ const (
 	reviewsPerAge = 40
 )
 
-// audit is the shard's part in bounding the paths that an event has not found.
-type audit struct {
-	scope search.Scope
+// auditing is the shard's part in bounding the paths that an event has not found.
+type auditing struct {
+	scope audit.Scope
 	// result is what the ledger is to say.
 	result ledger.Audit
 	// inherited is an earlier leader's result.
@@ -63,7 +63,7 @@ func (e *dossier) reviewAudit(now route.Time) {
 		p.work += uint64(samples[len(samples)-1].Candidates/64 + 100)
 		p.pause()
 	}
-	own := search.Combine(samples, p.cfg.Shards)
+	own := audit.Combine(samples, p.cfg.Shards)
 	withheld := min(e.withheld(), own.Candidates-own.Open)
 	own.Unrouted, own.Open, own.Unknown = u.result.Unrouted, own.Open+withheld, own.Unknown+withheld
 	switch {
@@ -71,7 +71,7 @@ func (e *dossier) reviewAudit(now route.Time) {
 	case now.Sub(p.mail.heard) > absentAfter:
 		u.result.Blind = 1
 	default:
-		u.result = search.Succeed(u.inherited, own)
+		u.result = audit.Succeed(u.inherited, own)
 	}
 	u.review = now.Add(max(age/reviewsPerAge, time.Second))
 }
@@ -96,11 +96,11 @@ func (e *dossier) auditOrigin(d routeset.Dest) (news bool) {
 func (e *dossier) widenAudit() bool {
 	p := e.p
 	if len(p.shuffled) < max(p.table.Dests(), 1) {
-		p.shuffled = search.NewOrder(max(p.table.Dests(), 1), p.lots)
+		p.shuffled = audit.NewOrder(max(p.table.Dests(), 1), p.lots)
 	}
 	return !slices.ContainsFunc(e.accounts, func(a *account) bool {
 		if a.auditor == nil {
-			a.auditor = &auditor{Sample: search.NewSample(p.shuffled, p.lots), p: p, v: a.v, scope: &e.audit.scope, reported: &a.reported, near: e.near}
+			a.auditor = &auditor{Sample: audit.NewSample(p.shuffled, p.lots), p: p, v: a.v, scope: &e.audit.scope, reported: &a.reported, near: e.near}
 			a.auditor.before = func(d routeset.Dest) route.Route { return p.state.Before(e.ledger(), a.v.VantagePoint, d) }
 		}
 

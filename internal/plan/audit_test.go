@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/plan/search"
+	"changewatch.dev/changewatch/internal/plan/audit"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 )
@@ -25,7 +25,7 @@ func (w *world) missingAtMost(id event.ID) int {
 	for _, m := range w.members {
 		sum.Add(m.state.Event(id).Audit)
 	}
-	if most, ok := search.Bound(sum); ok {
+	if most, ok := audit.Bound(sum); ok {
 		return most
 	}
 	return -1

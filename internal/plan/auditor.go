@@ -5,8 +5,8 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/plan/audit"
 	"changewatch.dev/changewatch/internal/plan/pace"
-	"changewatch.dev/changewatch/internal/plan/search"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -15,10 +15,10 @@ import (
 
 // auditor looks at the paths that one vantage point's sample draws: with checks, and with a trace if one differs.
 type auditor struct {
-	*search.Sample
+	*audit.Sample
 	p     *Planner
 	v     *vantage
-	scope *search.Scope
+	scope *audit.Scope
 	// reported holds the paths that have been found, and before gives a path's route from before the change.
 	reported *roaring.Bitmap
 	before   func(routeset.Dest) route.Route
@@ -45,15 +45,15 @@ func (a *auditor) next(now route.Time, chance float64) (task, bool) {
 		aims := a.aims(r)
 		switch {
 		case a.reported.Contains(uint32(d)) || len(r.Hops) == 0:
-			a.Record(d, search.NoAnswer)
-		case v.claimed(d) > 0 && a.scope.Left(a.before(d).Hops) == search.Typical:
-			a.Record(d, search.Moved) // another event has it, and no probe can tell whose it is
+			a.Record(d, audit.NoAnswer)
+		case v.claimed(d) > 0 && a.scope.Left(a.before(d).Hops) == audit.Typical:
+			a.Record(d, audit.Moved) // another event has it, and no probe can tell whose it is
 		case v.claimed(d) > 0:
-			a.Record(d, search.InPlace)
-		case a.judge(now, d, a.before(d), r, true) == search.Moved:
-			a.Record(d, search.Moved)
+			a.Record(d, audit.InPlace)
+		case a.judge(now, d, a.before(d), r, true) == audit.Moved:
+			a.Record(d, audit.Moved)
 		case len(aims) == 0 || !p.wanted(v, d):
-			a.Record(d, search.NoAnswer)
+			a.Record(d, audit.NoAnswer)
 		case v.busy[d] == 0 && a.book(now, r, aims):
 			return a.check(d, r, aims), true
 		default:
@@ -92,12 +92,12 @@ func (a *auditor) read(now route.Time, d routeset.Dest, r route.Route, aims []in
 	case inPlace && len(aims) > 1:
 		a.following = append(a.following, a.check(d, r, aims[1:]))
 	case inPlace:
-		a.Record(d, search.InPlace)
+		a.Record(d, audit.InPlace)
 	case a.p.differs(r, f):
 		if !f.Result.Hop.Answers() {
 			ttl = 0
 		}
-		a.Record(d, search.Moved) // unless a trace clears it
+		a.Record(d, audit.Moved) // unless a trace clears it
 		imported, _ := a.v.Routes.Imported(d)
 		t := traceTask(d, ttl, probe.Verify)
 		t.spreads = !a.p.excused(path{a.v, d}, r, r.At(aims[0]), f.Result.Hop)
@@ -111,23 +111,23 @@ func (a *auditor) read(now route.Time, d routeset.Dest, r route.Route, aims []in
 		if f != nil && f.Result.Unanswered > 0 && f.Result.Hop.Answers() {
 			a.p.pacer.Silent(now, a.p.router(r.At(ttl)))
 		}
-		a.Record(d, search.NoAnswer)
+		a.Record(d, audit.NoAnswer)
 	}
 }
 
 // judge says whether a path has moved as the scope's have. Far more differ because their import was stale.
 // Those mostly take another link between the same routers, which like routes never had.
-func (a *auditor) judge(now route.Time, d routeset.Dest, old, next route.Route, mayBeStale bool) search.Outcome {
+func (a *auditor) judge(now route.Time, d routeset.Dest, old, next route.Route, mayBeStale bool) audit.Outcome {
 	p, c := a.p, &change{path: path{a.v, d}, old: old, new: next, imported: mayBeStale}
 	if slices.ContainsFunc(p.zones(now, a.v, old, next), func(z route.Zone) bool {
 		left, joined := a.scope.Left(z.Left()), a.scope.Joined(z.Joined())
-		if left == search.Typical && joined == search.Typical || left > search.Unlike && next.Stop.Broken() {
+		if left == audit.Typical && joined == audit.Typical || left > audit.Unlike && next.Stop.Broken() {
 			return true
 		}
-		like := joined > search.Unlike || (left > search.Unlike || slices.ContainsFunc(z.Left(), a.near)) && (!mayBeStale || !p.diamond(z) || p.busy(z))
+		like := joined > audit.Unlike || (left > audit.Unlike || slices.ContainsFunc(z.Left(), a.near)) && (!mayBeStale || !p.diamond(z) || p.busy(z))
 		return like && !p.looksStale(c, z) && !p.uncorroborated(c, z)
 	}) {
-		return search.Moved
+		return audit.Moved
 	}
-	return search.InPlace
+	return audit.InPlace
 }

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/audit"
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/pace"
-	"changewatch.dev/changewatch/internal/plan/search"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -71,7 +71,7 @@ type Planner struct {
 	latest   route.Route
 	hearings hearings
 	// shuffled is the order in which audits draw destinations.
-	shuffled search.Order
+	shuffled audit.Order
 	// lots is the audits' own source of chance, so that their draws owe nothing to the other work's.
 	lots *rand.Rand
 

@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
-	audit "changewatch.dev/changewatch/internal/plan/search"
+	"changewatch.dev/changewatch/internal/plan/audit"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"

@@ -1,8 +1,8 @@
-// Package search says which paths a change may have moved, and bounds how many of them have not been found.
+// Package audit says which paths a change may have moved, and bounds how many of them have not been found.
 //
 // A Scope names the candidates. Each vantage point keeps a Sample of those that are not reported, drawn at random with
 // a known chance. Combine adds the samples up, and Bound says what they prove. It knows of no event.
-package search
+package audit
 
 import (
 	"cmp"

@@ -1,4 +1,4 @@
-package search
+package audit
 
 import (
 	"math/rand/v2"
