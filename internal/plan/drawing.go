@@ -60,12 +60,12 @@ func (p *Planner) redraw(now route.Time) {
 		p.drawn, p.cfg.Drawing = p.cfg.Drawing, nil
 	}
 	switch {
-	case !p.drawn.Due(now, p.state, p.origins):
-	case p.drawn != nil && p.drawn.table == p.table && p.cfg.Redraw != nil && treePaths(p.state)+p.table.Dests() > quickToDraw:
+	case !p.drawn.Due(now, p.term.State, p.term.Origins):
+	case p.drawn != nil && p.drawn.table == p.term.Table && p.cfg.Redraw != nil && treePaths(p.term.State)+p.term.Table.Dests() > quickToDraw:
 		p.drawn = cmp.Or(p.cfg.Redraw(), p.drawn)
 	default:
-		p.drawn = Draw(now, p.state, p.origins, p.pause)
-		p.work += uint64(p.drawn.paths)
+		p.drawn = Draw(now, p.term.State, p.term.Origins, p.term.Pause)
+		p.term.Worked(uint64(p.drawn.paths))
 	}
-	p.atlas = p.drawn.atlas
+	p.term.Atlas, p.term.DrawnPaths = p.drawn.atlas, p.drawn.paths
 }

@@ -1,10 +1,11 @@
 package plan
 
 import (
-	"slices"
 	"time"
 
+	"changewatch.dev/changewatch/internal/plan/locate"
 	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -12,13 +13,10 @@ import (
 
 // mail is what passes between the planner and the pool.
 type mail struct {
-	next pool.Report
 	// unheard is the report that got no answer. It is sent again as it was, so that the pool counts nothing twice.
 	unheard *pool.Report
 	number  uint64
 	cursor  pool.Cursor
-	// heard is when the pool last answered.
-	heard route.Time
 	// tallied holds the events whose size this pool has been told.
 	tallied map[event.ID]bool
 	// early holds the bulletins on sites that the catalog has not brought yet.
@@ -39,53 +37,45 @@ const (
 	catalogLag = 10 * time.Second
 )
 
-func newest[T any](items []T, n int) []T { return items[max(len(items)-n, 0):] }
-
 // Report returns what the pool has yet to hear. Each is followed by one Hear.
 func (p *Planner) Report(now route.Time) *pool.Report {
 	m := &p.mail
-	m.next.Sightings = newest(m.next.Sightings, mostUnsent/64)
-	b := &m.next.Bulletin
-	b.Samples, b.Lessons, b.Forks = newest(b.Samples, mostUnsent), newest(b.Lessons, mostUnsent/64), newest(b.Forks, mostUnsent/16)
+	p.term.Outbox.Sightings = term.Newest(p.term.Outbox.Sightings, mostUnsent/64)
+	b := &p.term.Outbox.Bulletin
+	b.Samples, b.Lessons, b.Forks = term.Newest(b.Samples, mostUnsent), term.Newest(b.Lessons, mostUnsent/64), term.Newest(b.Forks, mostUnsent/16)
 	if m.unheard != nil {
 		return m.unheard
 	}
-	r := m.next
-	m.next, m.number = pool.Report{}, m.number+1
-	r.Shard, r.Planner, r.Number, r.Heard = p.cfg.Shard, uint64(p.cfg.FirstOrder), m.number, m.cursor
-	r.Loads = p.cap.Report(now)
-	for _, v := range p.vantages {
-		if !v.offline && v.budget > 0 {
-			r.Vantages, r.Paths, r.Budget = r.Vantages+1, r.Paths+int(v.Routes.Tracked().GetCardinality()), r.Budget+v.budget
+	r := p.term.Outbox
+	p.term.Outbox, m.number = pool.Report{}, m.number+1
+	r.Shard, r.Planner, r.Number, r.Heard = p.term.Shard, uint64(p.cfg.FirstOrder), m.number, m.cursor
+	p.spend.ReportLoads(now, &r)
+	for _, v := range p.scene.Vantages() {
+		if !v.Offline() && v.Budget() > 0 {
+			r.Vantages, r.Paths, r.Budget = r.Vantages+1, r.Paths+int(v.Routes.Tracked().GetCardinality()), r.Budget+v.Budget()
 		} else if v.Heard != 0 {
 			r.Resting += int(v.Routes.Tracked().GetCardinality())
 		}
 	}
-	p.rolls = slices.DeleteFunc(p.rolls, func(roll *roll) bool {
-		if roll.news {
-			a := roll.answer
-			a.Rolls, roll.news = slices.Clone(a.Rolls), false
-			r.Answers = append(r.Answers, a)
-		}
-		return now.Sub(roll.began) > 2*pool.CallLife
-	})
-	for _, e := range p.dossiers {
-		if e.learner != nil && len(e.inquiries) > 0 && e.size() >= sharedFrom {
-			for _, way := range newest(e.learner.News(), mostUnsent/64) {
-				r.Bulletin.Detours = append(r.Bulletin.Detours, pool.Detour{Site: e.inquiries[0].ID, Way: way})
+	p.triage.AnswerRolls(now, &r)
+	for _, round := range p.scene.Live() {
+		e := p.dossiers[round]
+		if len(round.Sites()) > 0 && e.Size() >= sharedFrom {
+			for _, way := range term.Newest(e.NewDetours(), mostUnsent/64) {
+				r.Bulletin.Detours = append(r.Bulletin.Detours, pool.Detour{Site: round.Sites()[0].ID, Way: way})
 			}
 		}
-		if (e.Status == event.Forming || e.stirring(now)) && e.stalled(now) {
+		if (e.Status == event.Forming || e.Stirring(now)) && e.Stalled(now) {
 			r.Stalled = append(r.Stalled, e.ID)
 		}
-		if e.stirring(now) && e.unanswerable() {
+		if e.Stirring(now) && e.Unanswerable() {
 			r.Unanswerable = append(r.Unanswerable, e.ID)
 		}
-		if e.untold || !m.tallied[e.ID] {
+		if e.Untold() || !m.tallied[e.ID] {
 			r.Tallies, m.tallied[e.ID] = append(r.Tallies, e.tally()), true
 		}
 	}
-	if r.Upgraded = p.state.Follows(roster.SecondVersion); !r.Upgraded {
+	if r.Upgraded = p.term.State.Follows(roster.SecondVersion); !r.Upgraded {
 		r.KeepToFirstVersion()
 	}
 	return &r
@@ -94,32 +84,32 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 // Hear takes the pool's answer to a report, or nil if none came.
 func (p *Planner) Hear(now route.Time, sent *pool.Report, news *pool.News) {
 	m := &p.mail
-	if m.unheard = nil; news == nil {
+	if m.unheard, p.term.PoolAway = nil, news == nil && sent != nil; news == nil {
 		m.unheard = sent
 		return
 	}
-	p.noteNews(now)
+	p.triage.NoteNews(now)
+	p.term.PoolHeard = now
 	if news.Cursor.Pool != m.cursor.Pool {
 		clear(m.tallied)
 	}
 	m.cursor = news.Cursor
-	p.noteBudgets(sent.Budget, news.Budget)
-	p.cap.Divide(sent.Loads, news.Loads)
+	p.spend.DivideCap(sent, news)
 	for _, b := range news.Bulletins {
 		p.read(now, b, now)
-		p.pause()
+		p.term.Pause()
 	}
 	for _, call := range news.Calls {
-		p.callRoll(now, call)
-		p.pause()
+		p.triage.CallRoll(now, call)
+		p.term.Pause()
 	}
 	for _, q := range news.Questions {
-		m.next.Replies = append(m.next.Replies, p.reply(q))
-		p.pause()
+		p.term.Outbox.Replies = append(p.term.Outbox.Replies, p.replyTo(q))
+		p.term.Pause()
 	}
 	for _, id := range news.Stirring {
-		if e := p.dossier(id); e != nil {
-			e.stir(now)
+		if e := p.find(id); e != nil {
+			e.Stir(now)
 		}
 	}
 }
@@ -128,40 +118,40 @@ func (p *Planner) Hear(now route.Time, sent *pool.Report, news *pool.News) {
 func (p *Planner) read(now route.Time, b pool.Bulletin, came route.Time) {
 	var rest pool.Bulletin
 	for _, fork := range b.Forks {
-		p.takeFork(now, fork)
+		p.evidence.TakeFork(now, fork)
 	}
 	for i, l := range b.Lessons {
-		if q := p.sites[l.Site]; q != nil {
-			q.study(&b.Lessons[i])
+		if q := p.sites.InquiryInto(l.Site); q != nil {
+			q.Study(&b.Lessons[i])
 		} else {
 			rest.Lessons = append(rest.Lessons, l)
 		}
 	}
 	for _, d := range b.Detours {
-		if q := p.sites[d.Site]; q != nil {
-			q.e.routes().Hear(d.Way)
+		if q := p.sites.InquiryInto(d.Site); q != nil {
+			p.dossiers[q.Site.Footprint()].Routes().Hear(d.Way)
 		} else {
 			rest.Detours = append(rest.Detours, d)
 		}
 	}
 	for _, o := range b.Origins {
-		if q := p.sites[o.Site]; q == nil {
+		if q := p.sites.InquiryInto(o.Site); q == nil {
 			rest.Origins = append(rest.Origins, o)
-		} else if d, ok := p.table.DestOf(o.Dest); ok {
-			q.e.auditOrigin(d)
+		} else if d, ok := p.term.Table.DestOf(o.Dest); ok {
+			p.dossiers[q.Site.Footprint()].search.AuditOrigin(d)
 		}
 	}
 	for _, s := range b.Samples {
-		if q := p.sites[s.Site]; q == nil {
+		if q := p.sites.InquiryInto(s.Site); q == nil {
 			rest.Samples = append(rest.Samples, s)
-		} else if d, ok := p.table.DestOf(s.Dest); ok {
-			q.count(q.model.Row(s.Source, s.Leg), d, s.At, s.Moved, s.Fair)
+		} else if d, ok := p.term.Table.DestOf(s.Dest); ok {
+			q.Hear(d, s)
 		}
 	}
 	if len(rest.Samples)+len(rest.Lessons)+len(rest.Detours)+len(rest.Origins) > 0 && now.Sub(came) < catalogLag {
 		p.mail.early = append(p.mail.early, earlyBulletin{rest, came})
 	}
-	p.work += uint64(4 * len(b.Samples))
+	p.term.Worked(uint64(4 * len(b.Samples)))
 }
 
 // readEarly goes back to the bulletins that came before their sites.
@@ -171,4 +161,14 @@ func (p *Planner) readEarly(now route.Time) {
 	for _, b := range early {
 		p.read(now, b.Bulletin, b.at)
 	}
+}
+
+// replyTo tells the pool what the shard knows of some hops, for locating an event.
+func (p *Planner) replyTo(q *pool.Question) pool.Reply {
+	r := pool.Reply{Event: q.Event, Asked: q.Asked}
+	for _, hop := range q.Hops {
+		id := p.term.Atlas.ID(hop)
+		r.Hops = append(r.Hops, locate.Hop{Paths: p.term.Atlas.Paths(id), Heard: p.evidence.Heard(hop), Aliases: p.term.Atlas.Aliases(id)})
+	}
+	return r
 }

@@ -7,19 +7,26 @@ package plan
 
 import (
 	"cmp"
+	"iter"
 	"math/rand/v2"
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
-	"changewatch.dev/changewatch/internal/plan/audit"
-	"changewatch.dev/changewatch/internal/plan/cause"
-	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/plan/evidence"
+	"changewatch.dev/changewatch/internal/plan/report"
+	"changewatch.dev/changewatch/internal/plan/routine"
+	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/search"
+	"changewatch.dev/changewatch/internal/plan/site"
+	"changewatch.dev/changewatch/internal/plan/spend"
+	"changewatch.dev/changewatch/internal/plan/term"
+	"changewatch.dev/changewatch/internal/plan/triage"
+	"changewatch.dev/changewatch/internal/plan/undo"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
-	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -47,167 +54,156 @@ type Config struct {
 
 // Planner plans for one shard. The shard's state must not change during a call, except in Config.Pause.
 type Planner struct {
-	cfg   Config
-	state *shard.State
-	table *routeset.Table
-	rng   *rand.Rand
-	start route.Time
-	// lastResult is the time of the last before the start, and decided that of the last Decide.
-	lastResult, decided route.Time
+	term *term.Term
+	cfg  Config
 
-	origins  *asn.Table
-	weights  *catalog.Weights
-	excluded exclusions
+	spend    *spend.Spender
+	evidence *evidence.Reader
+	scene    *scene.Scene
+	books    *report.Books
+	search   *search.Searcher
+	sites    *site.Sampler
+	undo     *undo.Judge
+	triage   *triage.Triage
+	routine  *routine.Routine
 
-	vantages []*vantage
-	atlas    *atlas.Atlas
-	drawn    *Drawing
-	forks    atlas.Forks
-	ways     ways
-	pacer    pace.Pacer
-	cap      pace.Cap
-	watchCap watchCap
-	// latest is the route that any of the vantage points last discovered.
-	latest   route.Route
-	hearings hearings
-	// shuffled is the order in which audits draw destinations.
-	shuffled audit.Order
-	// lots is the audits' own source of chance, so that their draws owe nothing to the other work's.
-	lots *rand.Rand
-
-	dossiers []*dossier // the live ones, by ID
-	ended    []*dossier // those lately undone
-	// stranded is filled for the first Learn, after which recalled is set.
-	stranded map[event.ID][]strandedPath
+	dossiers map[*scene.Footprint]*dossier
+	// recalled says that what earlier leaders left has been taken up.
 	recalled bool
-
-	sites    map[cause.SiteID]*inquiry
-	sitesAt  map[route.Addr][]*inquiry
-	triage   triage
-	refusers refusers
-	rolls    []*roll
+	drawn    *Drawing
 	mail     mail
-	// rationedAfter holds when the refusals beyond each hop that ends in a gap were last seen to be rationed.
-	rationedAfter map[route.Addr]route.Time
-
-	decisions      shard.Decisions
-	work, sliceEnd uint64
-	tidied         route.Time
-	nextDeck       route.Time
+	tidied   route.Time
 }
-
-// slice bounds the work of one Decide to some tens of milliseconds, since orders wait for it.
-const slice = 400_000
 
 // New returns a planner that carries on from state.
 func New(cfg Config, state *shard.State, now route.Time) *Planner {
-	cfg.Shards, cfg.HopCap = max(cfg.Shards, 1), cmp.Or(cfg.HopCap, DefaultHopCap)
-	p := &Planner{
-		cfg: cfg, state: state, table: state.Table(), start: now,
-		rng:   rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
-		lots:  rand.New(rand.NewPCG(^cfg.Seed, uint64(cfg.Shard)<<48^uint64(cfg.FirstOrder))),
-		sites: map[cause.SiteID]*inquiry{}, sitesAt: map[route.Addr][]*inquiry{},
-		triage:   triage{inherited: state.Undecided(), traces: map[route.Addr]route.Time{}},
-		ways:     ways{hopTimes{}, hopTimes{}, hopTimes{}},
-		cap:      pace.Cap{Limit: float64(cfg.HopCap), Share: 1 / float64(cfg.Shards)},
-		refusers: refusers{}, rationedAfter: map[route.Addr]route.Time{},
-		mail: mail{tallied: map[event.ID]bool{}},
-	}
-	p.atlas = atlas.Blank(p.table, p.asOf)
+	t := &term.Term{State: state, Table: state.Table(), Start: now, Shard: cfg.Shard, Shards: max(cfg.Shards, 1), Seed: cfg.Seed, OnPause: cfg.Pause}
+	t.Atlas = atlas.Blank(t.Table, func(a route.Addr) route.ASN { return t.Origins.Of(a) })
+	stream := uint64(cfg.Shard)<<48 ^ uint64(cfg.FirstOrder)
+	rng, lots := rand.New(rand.NewPCG(cfg.Seed, stream)), rand.New(rand.NewPCG(^cfg.Seed, stream))
+
+	// Each part is given those below it. The few calls that go upwards are the functions here.
+	p := &Planner{term: t, cfg: cfg, dossiers: map[*scene.Footprint]*dossier{}, mail: mail{tallied: map[event.ID]bool{}}}
+	p.spend = spend.New(t, rng, cmp.Or(cfg.HopCap, DefaultHopCap))
+	p.evidence = evidence.New(t, p.spend, rng, func(z route.Zone) bool { return p.scene.Afoot(z) })
+	p.scene = scene.New(t, p.spend, p.evidence)
+	p.books = report.New(t, p.spend, p.scene)
+	p.sites = site.New(t, p.spend, p.evidence, p.scene, p.books, rng, site.Links{
+		Loose:      func(v *scene.Vantage) iter.Seq[*scene.Change] { return p.triage.LooseAt(v) },
+		Reconsider: func(q *scene.Site, v *scene.Vantage) { p.triage.ReconsiderFor(q, v) },
+		FollowUp:   func(a *report.Account, c *scene.Change) { p.dossierOf(a).search.FollowUp(a, c) },
+	})
+	p.undo = undo.New(t, p.evidence, p.scene, p.books, p.sites, rng)
+	p.triage = triage.New(t, p.spend, p.evidence, p.scene, p.books, p.sites, p.undo, rng)
+	p.search = search.New(t, p.spend, p.evidence, p.scene, p.books, rng, lots, search.Links{Refer: p.sites.Refer, Watched: p.triage.Watched})
+	p.routine = routine.New(t, p.spend, p.evidence, p.scene, p.books, p.triage, rng)
 	for _, vp := range state.VPs() {
-		p.vantage(vp).gaps.measured, p.lastResult = vp.LastResult, max(p.lastResult, vp.LastResult)
+		p.vantageOf(vp).Resume()
 	}
 	return p
 }
 
-// Describe gives the planner the operator's tables. It may be called with the same ones again.
-func (p *Planner) Describe(origins *asn.Table, weights *catalog.Weights) {
-	p.origins, p.weights = origins, weights
+func (p *Planner) vantageOf(vp *shard.VantagePoint) *scene.Vantage {
+	for n := len(p.scene.Vantages()); n <= vp.Index; n++ {
+		p.routine.AddBeat(p.scene.AddVantage(p.evidence.NewView(p.spend.NewProber(p.term.State.VPs()[n], p.cfg.FirstOrder))))
+		p.books.AddDesk()
+		p.triage.AddTray()
+	}
+	return p.scene.Vantages()[vp.Index]
 }
 
-func (p *Planner) asOf(a route.Addr) route.ASN { return p.origins.Of(a) }
+// Describe gives the planner the operator's tables. It may be called with the same ones again.
+func (p *Planner) Describe(origins *asn.Table, weights *catalog.Weights) {
+	p.term.Origins, p.term.Weights = origins, weights
+}
+
+// ShareWith says that at least so many shards have come to probe, and so share each router's cap.
+func (p *Planner) ShareWith(shards int) { p.term.Shards = max(p.term.Shards, shards) }
+
+// Exclude sets which destinations must not be probed.
+func (p *Planner) Exclude(_ route.Time, excluded func(route.Addr) bool) {
+	p.spend.Exclude(excluded)
+	for _, v := range p.scene.Vantages() {
+		p.touch(v)
+	}
+}
+
+// touch has all of a vantage point's paths gone through again, since others can be probed now.
+func (p *Planner) touch(v *scene.Vantage) {
+	p.books.Touch(v)
+	p.sites.Revisit(v)
+}
 
 // Observe takes in the results that an entry stored.
 func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 	for i := range findings {
 		if i%64 == 63 {
-			p.pause()
+			p.term.Pause()
 		}
-		f := &findings[i]
-		v := p.vantage(f.VP)
-		j, ordered := v.finish(f.Result.Order)
-		p.settleCap(now, j.booking, f)
-		if !f.Result.Unsent {
-			if f.Result.At.Sub(v.gaps.measured) > offlineAfter {
-				v.returned = now
-			}
-			p.noteResult(v, f.Result.At)
-			p.noteRefusal(now, v, f)
-		}
-		switch {
-		case f.Result.Unsent:
-			if ordered {
-				v.noteUnsent(now, f.Dest)
-			}
-			f = nil // as if the order were lost: its silence shows nothing
-		case f.Result.Trace == nil:
-			p.hear(f.Result.Hop, f.Result.At)
-			v.retries.note(&f.Result)
-			p.regainWay(now, v, f)
-			if f.Result.Hop.Answers() {
-				v.noteAnswer(f.Dest)
-			}
-		case p.noteDiscovery(v, f):
-			v.askAfterRepair(f)
-			p.traced(now, v, f, j)
-			v.noteAway(f.Dest, f.Result.Trace)
-		}
-		switch {
-		case j.done != nil:
-			j.done(now, f)
-		case !ordered && f != nil && f.Result.Trace == nil:
-			p.watched(now, v, f)
-		}
+		p.observe(now, &findings[i])
 	}
-	p.work += uint64(len(findings))
+	p.term.Worked(uint64(len(findings)))
+}
+
+func (p *Planner) observe(now route.Time, f *shard.Finding) {
+	v := p.vantageOf(f.VP)
+	chores := p.routine.BeatOf(v)
+	j, ordered, last := v.Settle(now, f)
+	if f.Result.Unsent {
+		if ordered {
+			chores.NoteUnsent(now, f.Dest)
+		}
+		if j.Done != nil {
+			j.Done(now, nil) // as if the order were lost: its silence shows nothing
+		}
+		return
+	}
+	p.triage.NoteResult(v, last, f.Result.At)
+	if v.NoteRefusal(now, f, v.Claimed(f.Dest) > 0) {
+		chores.RetrySoon(f.Dest)
+	}
+	if f.Result.Trace == nil {
+		if v.ReadCheck(now, f); f.Result.Hop.Answers() {
+			p.books.NoteAnswer(v, f.Dest)
+		}
+	} else if chores.NoteTrace(now, f) {
+		p.triage.Traced(now, v, f, j)
+		v.NoteAway(f.Dest, f.Result.Trace)
+	}
+	if j.Done != nil {
+		j.Done(now, f)
+	} else if !ordered && f.Result.Trace == nil {
+		p.triage.Watched(now, v, f)
+	}
 }
 
 // Decide returns what the shard must commit.
 func (p *Planner) Decide(now route.Time) shard.Decisions {
 	p.refresh(now)
-	p.sliceEnd = p.work + slice
-	p.countLostTime(now)
-	p.runTriage(now)
+	p.term.BeginSlice()
+	p.scene.CountLostTime(now)
+	p.triage.Run(now)
 	p.pursue(now)
 	if now.Sub(p.tidied) >= 10*time.Second {
 		p.tidy(now)
 	}
-	d := p.decisions
-	p.decisions = shard.Decisions{}
+	d := p.term.Decisions
+	p.term.Decisions = shard.Decisions{}
 	return d
 }
 
-func (p *Planner) pause() {
-	if p.cfg.Pause != nil {
-		p.cfg.Pause()
-	}
-}
-
 // Work counts the index and planning work done so far, in paths and nodes visited.
-func (p *Planner) Work() uint64 { return p.work }
+func (p *Planner) Work() uint64 { return p.term.Work() }
 
 // refresh notices what changed without a call: new vantage points and destinations, new trees, lost orders.
 func (p *Planner) refresh(now route.Time) {
-	for _, vp := range p.state.VPs() {
-		v := p.vantage(vp)
-		v.expire(now)
-		v.absent = now.Sub(max(v.Heard, v.asked, p.start)) > absentAfter
-		if offline := now.Sub(max(v.asked, p.start)) > offlineAfter; offline != v.offline {
-			v.offline = offline
-			v.touch()
+	for _, vp := range p.term.State.VPs() {
+		v := p.vantageOf(vp)
+		if v.Refresh(now) {
+			p.touch(v)
 		}
-		p.readImports(now, v)
-		p.refreeze(now, v)
+		p.books.ReadImports(now, v)
+		p.routine.BeatOf(v).Refreeze(now)
 	}
 	p.redraw(now)
 }
@@ -215,40 +211,9 @@ func (p *Planner) refresh(now route.Time) {
 // tidy lets go of what is no longer needed.
 func (p *Planner) tidy(now route.Time) {
 	p.tidied = now
-	p.forks.Forget(now, shard.VariesFor)
-	p.ways.forget(now)
-	p.forgetRefusals(now)
-	p.forgetEnded(now)
-	p.pacer.Forget(now)
-	p.watchCap.pacer.Forget(now)
-	clear(p.triage.traces)
-	for _, v := range p.vantages {
-		v.trimDoubted()
-	}
-}
-
-// hearings holds when each hop last answered a probe, in quarter seconds from the planner's start.
-type hearings []uint32
-
-const hearingStep = 250 * time.Millisecond
-
-// hear notes a reply from a hop to a probe that was sent at a time.
-func (p *Planner) hear(hop route.Addr, at route.Time) {
-	id := p.atlas.ID(hop)
-	if id == 0 {
-		return
-	}
-	if grow := int(id) + 1 - len(p.hearings); grow > 0 {
-		p.hearings = append(p.hearings, make([]uint32, grow)...)
-	}
-	p.hearings[id] = max(p.hearings[id], 1+uint32(max(at.Sub(p.start), 0)/hearingStep))
-	p.pacer.Answered(at, p.atlas.Router(id))
-}
-
-// heard returns when a hop last answered in this term, or zero.
-func (p *Planner) heard(hop route.Addr) route.Time {
-	if id := p.atlas.ID(hop); int(id) < len(p.hearings) && p.hearings[id] > 0 {
-		return p.start.Add(time.Duration(p.hearings[id]-1) * hearingStep)
-	}
-	return 0
+	p.spend.Tidy(now)
+	p.evidence.Tidy(now)
+	p.scene.ForgetEnded(now)
+	p.books.TrimDoubted()
+	p.triage.ForgetLeftovers()
 }

@@ -1,0 +1,33 @@
+package evidence
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// hearings holds when each hop last answered a probe, in quarter seconds from the planner's start.
+type hearings []uint32
+
+const hearingStep = 250 * time.Millisecond
+
+// hear notes a reply from a hop to a probe that was sent at a time.
+func (p *Reader) hear(hop route.Addr, at route.Time) {
+	id := p.Atlas.ID(hop)
+	if id == 0 {
+		return
+	}
+	if grow := int(id) + 1 - len(p.hearings); grow > 0 {
+		p.hearings = append(p.hearings, make([]uint32, grow)...)
+	}
+	p.hearings[id] = max(p.hearings[id], 1+uint32(max(at.Sub(p.Start), 0)/hearingStep))
+	p.spend.Pacer.Answered(at, p.Atlas.Router(id))
+}
+
+// Heard returns when a hop last answered in this term, or zero.
+func (p *Reader) Heard(hop route.Addr) route.Time {
+	if id := p.Atlas.ID(hop); int(id) < len(p.hearings) && p.hearings[id] > 0 {
+		return p.Start.Add(time.Duration(p.hearings[id]-1) * hearingStep)
+	}
+	return 0
+}

@@ -1,0 +1,151 @@
+package evidence
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/plan/term"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// poll counts some stored routes, and those of them that cross a path's old hop and the one that has answered in its place.
+type poll struct{ routes, old, next int }
+
+func (c *poll) add(tree *routeset.Tree, d routeset.Dest, old, next routeset.HopID) {
+	pos, planted := tree.Pos(d)
+	if !planted {
+		return
+	}
+	c.routes++
+	for n := tree.Leaf(pos); n != 0; n = tree.Parent(n) {
+		switch tree.HopID(n) {
+		case 0:
+		case old:
+			c.old++
+		case next:
+			c.next++
+		}
+	}
+}
+
+// attests reports whether more cross the old hop than stale imports would, at one in twenty.
+func (c poll) attests() bool {
+	return c.old >= 2 && 10*c.old >= c.routes || c.old == 1 && c.routes <= 2
+}
+
+const mostSiblings = 8
+
+// siblings polls the other routes from a path's vantage point to its origin.
+func (p *Reader) siblings(o viewPath, old, next routeset.HopID) (siblings poll) {
+	all := p.Atlas.Dests(p.Atlas.Class(o.dest).Origin)
+	for i, n := 0, min(len(all), mostSiblings); i < n; i++ {
+		if d := all[(int(o.dest)+i*len(all)/n)%len(all)]; d != o.dest {
+			siblings.add(o.v.Routes.Tree(), d, old, next)
+		}
+	}
+	return siblings
+}
+
+// Lone reports whether only an import has a path on a hop, and has none of its many siblings there.
+func (v *View) Lone(d routeset.Dest, hop route.Addr) bool {
+	if imported, _ := v.Routes.Imported(d); !imported {
+		return false
+	}
+	siblings := v.p.siblings(viewPath{v, d}, v.p.Atlas.ID(hop), 0)
+	return siblings.routes >= mostSiblings/2 && siblings.old == 0
+}
+
+// Excused reports whether a mismatch is best explained by a stale import: like routes do not cross the hop, and do go
+// the way that the path has turned out to. Stale imports gather on spare links, where they can outnumber the true paths,
+// so no rate tells them from an event. The trees are read, which the change itself cannot have swayed.
+func (v *View) Excused(d routeset.Dest, r route.Route, hop, reply route.Addr) bool {
+	const mostOthers = 24
+	old, next := v.p.Atlas.ID(hop), v.p.Atlas.ID(reply)
+	// A stale import's route is a few hops longer or shorter. A refusal comes from far back.
+	at := slices.Index(r.Hops, reply)
+	shifted := at >= 0 && at >= slices.Index(r.Hops, hop)-3 || reply == v.p.Table.Addr(d)
+	if at >= 0 && !shifted {
+		return false
+	}
+	if imported, _ := v.Routes.Imported(d); !imported || !reply.Answers() || old == 0 || !shifted && v.p.Atlas.Paths(next) == 0 {
+		return false
+	}
+	// An origin's destinations share the way to it, and a destination's vantage points the way inside.
+	siblings, others := v.p.siblings(viewPath{v, d}, old, next), poll{}
+	if siblings.attests() {
+		return false
+	}
+	for i := 1; i < min(len(v.p.vantages), mostOthers+1); i++ {
+		others.add(v.p.vantages[(v.Index+i)%len(v.p.vantages)].Routes.Tree(), d, old, next)
+	}
+	v.p.Worked(uint64(4 * (siblings.routes + others.routes)))
+	return !others.attests() && (siblings.next+others.next > siblings.old+others.old || shifted && siblings.routes+others.routes >= mostSiblings/2)
+}
+
+// votes counts the trees' routes to a destination, and if siblings is set to those routed like it, that cross the old
+// hop or any of the others. It reads the trees, which the change itself cannot have swayed yet.
+func (p *Reader) votes(d routeset.Dest, siblings bool, old route.Addr, others ...route.Addr) (votes pool.Votes) {
+	const most = 40
+	if len(p.vantages) == 0 {
+		return votes
+	}
+	class, dests := p.Atlas.Class(d), []routeset.Dest{d}
+	if all := p.Atlas.Dests(class.Origin); siblings && p.Atlas.AS(old) != class.Origin.AS() {
+		for i, from := 0, p.rng.IntN(len(all)+1); i < min(len(all), most) && len(dests) < max(most/len(p.vantages), 6); i++ {
+			if o := all[(from+i)%len(all)]; o != d && p.Atlas.Class(o) == class {
+				dests = append(dests, o)
+			}
+		}
+	}
+	ids := []routeset.HopID{p.Atlas.ID(old)}
+	for _, hop := range others {
+		ids = append(ids, p.Atlas.ID(hop))
+	}
+	nodes := make([][]routeset.Node, len(ids))
+	for _, v := range p.vantages {
+		tree, found := v.Routes.Tree(), 0
+		for i, id := range ids {
+			if nodes[i] = nil; p.Atlas.Paths(id) > 0 && votes.Came < most {
+				nodes[i] = tree.FindID(id)
+			}
+			found += len(nodes[i])
+		}
+		for i := 0; i < len(dests) && found > 0; i++ {
+			pos, planted := tree.Pos(dests[i])
+			if crossed := slices.IndexFunc(nodes, func(of []routeset.Node) bool { return planted && term.Below(tree, of, pos) }); crossed >= 0 {
+				votes.Came, votes.Old = votes.Came+1, votes.Old+1-min(crossed, 1)
+			}
+		}
+	}
+	p.Worked(uint64(len(dests) * len(p.vantages)))
+	return votes
+}
+
+// ZoneVotes says how usual a zone's old way was among the like routes that came to its branch.
+func (p *Reader) ZoneVotes(d routeset.Dest, z route.Zone) pool.Votes {
+	left := z.Left()
+	if len(left) == 0 || !z.Branch.Answers() || left[0] == p.Table.Addr(d) {
+		return pool.Votes{}
+	}
+	// Whatever crosses the first new hop has come from the branch's router, by any of its addresses.
+	next := route.Silent
+	if len(z.New) > 0 && len(z.Old) > 0 && z.Old[0].Answers() && p.Router(p.Atlas.Before(p.Atlas.ID(z.New[0]))) == p.Router(z.Branch) {
+		next = z.New[0]
+	}
+	return p.votes(d, true, left[0], z.Branch, next)
+}
+
+// Unattested reports whether a path's siblings are not stored on a zone's old way.
+func (v *View) Unattested(d routeset.Dest, z route.Zone) bool {
+	left, joined := z.Left(), z.Joined()
+	if len(left) == 0 {
+		return false
+	}
+	var next routeset.HopID
+	if len(joined) > 0 {
+		next = v.p.Atlas.ID(joined[0])
+	}
+	siblings := v.p.siblings(viewPath{v, d}, v.p.Atlas.ID(left[0]), next)
+	return siblings.next > siblings.old || siblings.routes >= mostSiblings/2 && 3*siblings.old < siblings.routes
+}

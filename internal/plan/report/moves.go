@@ -1,0 +1,129 @@
+package report
+
+import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// list appends a move, for those of its paths that have no state.
+func (a *Account) list(moves []shard.Move, m shard.Move) []shard.Move {
+	if m.Paths.IsEmpty() {
+		return moves
+	}
+	m.Paths.AndNot(&a.reported)
+	m.Paths.AndNot(a.e.Ledger().Account(a.v.VantagePoint).In())
+	return append(moves, m)
+}
+
+// write appends the moves that are due. Proofs and latecomers wait for a batch, and nothing waits for the last time.
+func (a *Account) write(now route.Time, moves []shard.Move, batch, last bool) []shard.Move {
+	if a.searched != a.desk.imports.read && a.e.written.leads == len(a.e.Leads) && !last {
+		a.searched = a.desk.imports.read
+		a.findImported()
+	}
+	if len(a.latecomers) > 0 && batch {
+		latecomers := routeset.Bitmap(a.latecomers)
+		a.e.estimator.Place(a, slices.Collect(routeset.Dests(latecomers)))
+		moves = a.list(moves, shard.Move{VP: a.v.Name, To: ledger.Superseded, Paths: roaring.And(latecomers, &a.unjudged)})
+		moves, a.latecomers = a.list(moves, a.unswept(roaring.AndNot(latecomers, &a.unjudged), ledger.Budget)), nil
+		a.stays.touch(now)
+	}
+	if untold := a.stays.untold; untold != 0 && (last || now.Sub(untold) >= sweepBatch) {
+		a.stale, a.stays.untold = true, 0
+	}
+	judged := !slices.ContainsFunc(a.estimates, func(t *Estimate) bool { return !t.Assessed })
+	rewrite := (a.stale || a.mayRecant(now) || a.mayClear(now)) && (judged || last)
+	if len(a.proofs) > 0 && (batch || rewrite) {
+		moves = a.proofMoves(moves)
+	}
+	if last {
+		moves = a.list(moves, shard.Move{VP: a.v.Name, To: ledger.Pending, Paths: a.unlisted()})
+	}
+	if rewrite {
+		moves = a.moves(now, moves)
+		a.e.p.Pause()
+	}
+	if last && !a.e.Status.Live() {
+		moves = a.lateStays(moves)
+	}
+	return moves
+}
+
+// moves appends what makes the ledger agree with the parts. A path that none of them has keeps its state.
+func (a *Account) moves(now route.Time, moves []shard.Move) []shard.Move {
+	a.stale = false
+	held := a.e.Ledger().Account(a.v.VantagePoint)
+	moved, unsure, mute := roaring.AndNot(&a.reported, &a.covered), a.orphans.waiting.Clone(), a.orphans.mute.Clone()
+	moved.Or(&a.inherited)
+	for _, part := range a.estimates {
+		if !part.Assessed {
+			unsure.Or(routeset.Bitmap(part.Dests))
+		}
+		moved.Or(&part.Moved)
+		unsure.Or(&part.Unsure)
+		mute.Or(&part.Mute)
+	}
+	moved.AndNot(held.Paths(ledger.Unchanged)) // only a path's own probe takes back what one has shown
+	a.keep(now, moved)
+	taken := a.takenElsewhere(roaring.Or(moved, mute))
+	moved.AndNot(taken)
+	unsuspected := a.e.Ledger().Unsuspected(a.v.VantagePoint)
+	rest := roaring.AndNot(roaring.Or(&a.covered, unsuspected), &a.shown)
+	give := func(paths *roaring.Bitmap, to ledger.State) {
+		paths = roaring.And(paths, rest)
+		rest.AndNot(paths)
+		if paths.AndNot(roaring.AndNot(held.Paths(to), unsuspected)); !paths.IsEmpty() {
+			moves = append(moves, shard.Move{VP: a.v.Name, To: to, Paths: paths})
+		}
+	}
+	a.withhold(moved, held)
+	unsure.Or(&a.withheld)
+	for i := 0; i < len(a.estimates) && !a.withheld.IsEmpty(); i++ {
+		mute.Or(roaring.And(&a.withheld, &a.estimates[i].Silenced))
+	}
+	give(roaring.AndNot(moved, &a.withheld), ledger.InferredChanged)
+	rest.AndNot(held.Paths(ledger.Unchanged))
+	give(a.e.p.spend.Barred(), ledger.Excluded)
+	give(roaring.AndNot(rest, a.v.Routes.Tracked()), ledger.Excluded)
+	give(taken, ledger.Superseded)
+	give(mute, ledger.NoAnswer)
+	doubted := roaring.AndNot(held.In(ledger.Budget, ledger.NoAnswer, ledger.Offline), unsuspected)
+	unsure.Or(a.holdBack(now, roaring.AndNot(roaring.And(rest, doubted), unsure)))
+	if a.v.Offline() {
+		give(unsure, ledger.Offline)
+	}
+	give(unsure, ledger.Budget)
+	give(&a.unjudged, ledger.Superseded)
+	moves = a.stayMoves(moves, rest)
+	moved.Or(&a.shown)
+	a.report(moved)
+	a.e.p.Worked(a.covered.GetCardinality()/64 + 100)
+	return moves
+}
+
+// takenElsewhere picks the paths that gave no usable reply, and have been traced onto another event's detour, away from all sites.
+// No reply of theirs can tell of this event, so waiting for one would keep a true route from ever being current.
+func (a *Account) takenElsewhere(paths *roaring.Bitmap) *roaring.Bitmap {
+	taken, silenced := roaring.New(), a.orphans.mute.Clone()
+	for _, t := range a.estimates {
+		silenced.Or(&t.Silenced)
+	}
+	silenced.And(paths)
+	silenced.AndNot(&a.shown)
+	for d := range routeset.Dests(silenced) {
+		if !slices.ContainsFunc(a.v.Formers(d), func(was scene.Former) bool { return was.By != a.e.Footprint && !was.By.Over() }) {
+			continue
+		}
+		if r := a.v.Stored(d); !slices.ContainsFunc(a.estimates, func(t *Estimate) bool { return t.Site.Cell.Holds(r) }) {
+			taken.Add(uint32(d))
+		}
+	}
+	return taken
+}

@@ -1,0 +1,56 @@
+package scene
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/plan/evidence"
+	"changewatch.dev/changewatch/internal/plan/position"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// Vantage is one vantage point: its budget and queues, the reading of its replies, and where its paths were.
+type Vantage struct {
+	*evidence.View
+	*position.Positions[*Footprint]
+	p *Scene
+}
+
+// Former is the route that an event took a path off.
+type Former = position.Former[*Footprint]
+
+// AddVantage adds the one with the next index.
+func (p *Scene) AddVantage(of *evidence.View) *Vantage {
+	v := &Vantage{View: of, Positions: position.New[*Footprint](of.VantagePoint, p.Table), p: p}
+	p.vantages = append(p.vantages, v)
+	return v
+}
+
+// Path is one vantage point's to one destination.
+type Path struct {
+	V    *Vantage
+	Dest routeset.Dest
+}
+
+// DropReturned forgets the events that are over, and that a path went home from together with an earlier one.
+func (v *Vantage) DropReturned(d routeset.Dest, r route.Route) {
+	stack := v.Formers(d)
+	for i, was := range slices.Backward(stack) {
+		if was.By.over && len(route.Diff(was.From, r)) == 0 {
+			stack = v.Forget(d, i)
+		} else if !was.By.over && i > 0 && was.By.Began > stack[i-1].By.Began && was.By.AtSite(was.From) {
+			r = was.From // where a later event found it, unless it was never traced in between
+		}
+	}
+}
+
+// NoteAway takes in a trace that may show a path still to be off the sites of its events.
+func (v *Vantage) NoteAway(d routeset.Dest, t *route.Trace) {
+	for _, was := range v.Formers(d) {
+		for _, q := range was.By.sites {
+			if !was.By.over && q.Cell.Holds(was.From) && q.Cell.Left(was.From, t.Route) {
+				q.seenAway = max(q.seenAway, t.At.Add(-RecantAfter)) // it is dated by its end
+			}
+		}
+	}
+}

@@ -1,0 +1,272 @@
+package site
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/plan/belief"
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/spend"
+	"changewatch.dev/changewatch/internal/plan/term"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// question is a check of one member.
+type question struct {
+	*Part
+	member int32
+	aim    aim
+	ttls   spend.TTLs
+	// was is the route that it had, hop the TTL of the site's hop, and own the first TTL that is sure to tell.
+	was      route.Route
+	hop, own int
+	// sure says that the first TTL tells as well, and moved who should answer there if the path has moved.
+	sure  bool
+	moved route.Addr
+	// toEnd says that it asks only whether the destination answers.
+	toEnd bool
+}
+
+// aim says what a check is for.
+type aim uint8
+
+const (
+	// toLearn must tell a stay from a move, toVerify need only show a move, and toReturn must show the old hop itself.
+	toLearn aim = iota
+	toVerify
+	toReturn
+)
+
+// ask finds a TTL that serves the aim, at routers that have replies left.
+func (t *Part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question, bool) {
+	q, p, g := t.q, t.e.p, t.group(i)
+	x := &question{Part: t, member: i, aim: aim, was: t.before(i), sure: true}
+	// A route that loops has the hop more than once, and offsets count from the first.
+	x.hop = slices.Index(x.was.Hops, q.Cell.Hop) + 1
+	if d := t.Dests[i]; aim != toReturn && (q.Dark && t.Foreign(d) || !q.Dark && q.Scattered && t.marks[i] == unasked) {
+		// Its route is not known, or the router that would refuse it has few replies to spare. But a destination that answers does so at any TTL that is high enough.
+		if r, _ := t.v.Routes.Route(d, nil); r.Stop == route.Reached {
+			x.ttls, x.toEnd = spend.TTLs{route.MaxHops, route.MaxHops}, true
+			return x, true
+		}
+	}
+	if x.own = scene.Telling(q.Cell, x.was); x.own == 0 {
+		// The route went on unseen, so only a reply from beyond its end can tell.
+		x.own, x.ttls = x.hop+1, spend.TTLs{uint8(x.hop + 1), uint8(x.hop + 2)}
+		return x, aim != toReturn
+	}
+	chance, patterns := t.chance(i), q.tells.byLeg[g.row.Leg]
+	if t.marks[i].moved() {
+		chance = 0.7 // it may be back
+	}
+	var like *pattern
+	if from := patterns; len(from) > 0 || len(q.tells.all) > 0 {
+		if len(from) == 0 {
+			from = q.tells.all
+		}
+		like = from[p.rng.IntN(len(from))]
+	}
+	book := func(ttl int) bool {
+		x.moved = route.Silent
+		if k := ttl - x.hop - nearest; k < offsets && !q.Dark {
+			x.moved = q.tells.responder(like, x.was, ttl, k)
+		}
+		old, next := p.Router(x.was.At(ttl)), p.Router(x.moved)
+		if next == 0 && !q.Dark && x.moved != p.Table.Addr(t.Dests[i]) {
+			next = unseenRouter(uint32(q.ID), ttl-x.hop)
+		}
+		// A return shows at the old hop, so the panel's few looks do not wait for the new one's replies.
+		if chance < 0.9 && !p.spend.Pacer.Free(now, old, u) || chance > 0.1 && aim != toReturn && !p.spend.Pacer.Free(now, next, u) {
+			return false
+		}
+		p.spend.Pacer.Book(now, old, 1-chance, q.rate())
+		p.spend.Pacer.Book(now, next, chance, q.rate())
+		return true
+	}
+	if q.Dark && aim != toReturn && t.marks[i] != retry {
+		// Every hop from there on falls silent, and the farthest are the least busy.
+		far := len(x.was.Hops)
+		if x.ttls = (spend.TTLs{uint8(far), uint8(term.Answering(x.was, x.own+p.rng.IntN(far-x.own+1))), uint8(far)}); far > x.own && x.was.Stop == route.Reached {
+			x.ttls[2] = 0
+		}
+		// Silence must not be of our own making, so a router is asked no faster than one that rations its replies would answer.
+		if x.was.Stop != route.Reached {
+			return x, p.spend.Book(now, u, q.rate()/32, x.was.At(far))
+		}
+		return x, true
+	}
+	// A second sample of a class checks the first, so it must not share a TTL that may not have told.
+	witness, _ := q.model.Witness(g.row, g.class)
+	ownFirst := aim == toLearn && witness.Nearness >= belief.SameLegAndAlike && chance < 0.5 && len(q.tells.all) < enoughLessons || aim == toReturn || t.marks[i] == retry || t.marks[i] == stayed || t.Foreign(t.Dests[i]) || len(q.tells.all) == 0
+	// Its own TTL is worth nothing if the router that takes over is silent.
+	mute := like != nil && !q.Cell.Past && like[-nearest].kind == untold
+	if x.ttls = spend.Onward(x.was, x.own); (ownFirst || aim == toLearn && !mute) && book(x.own) {
+		return x, true
+	}
+	for n, from := 0, p.rng.IntN(offsets); n < offsets && !ownFirst; n++ {
+		k := (from + n) % offsets
+		ttl := x.hop + nearest + k
+		if ttl == x.own || !x.was.At(ttl).Answers() || x.v.Forks().Varies(x.was, ttl) {
+			continue
+		}
+		if x.sure = q.tells.sure(patterns, k); (x.sure || aim == toVerify && q.tells.likely(patterns, k)) && book(ttl) {
+			x.ttls = spend.TTLs{uint8(ttl), uint8(x.own)}
+			return x, true
+		}
+	}
+	// Verifying would take the replies that samples need.
+	x.sure = true
+	return x, !ownFirst && (aim == toVerify || mute) && book(x.own)
+}
+
+// reading is what a check showed.
+type reading uint8
+
+const (
+	unread reading = iota
+	inPlace
+	gone
+	// strange is a mismatch that may well be some other change's doing.
+	strange
+)
+
+// read judges the result, and lets the site know how late a path was still away.
+func (x *question) read(now route.Time, f *shard.Finding) reading {
+	found := x.judge(now, f)
+	if found == gone {
+		x.q.SawAway(f.Result.At)
+	}
+	return found
+}
+
+func (x *question) judge(now route.Time, f *shard.Finding) reading {
+	q, p, r := x.q, x.e.p, &f.Result
+	ttl, reply, d := int(r.TTL), r.Hop, x.Dests[x.member]
+	switch {
+	case r.Belies(x.was):
+		return strange
+	case x.toEnd && (!reply.Answers() || !q.Dark && r.Manner == probe.Refused && reply != r.Dest):
+		return gone
+	case x.toEnd && reply == r.Dest && x.chance(x.member) < retractAt:
+		return inPlace
+	case x.toEnd:
+		return unread
+	}
+	expected, first := x.was.Expect(ttl), ttl == int(x.ttls[0])
+	if r.Unanswered > 0 && (!q.Dark || reply.Answers()) && x.was.At(x.own).Answers() {
+		if reply == expected || x.chance(x.member) < 0.5 && !reply.Answers() {
+			p.spend.Pacer.Silent(now, p.Router(x.was.At(int(x.ttls[0]))))
+		} else {
+			p.spend.Pacer.Silent(now, p.Router(x.moved))
+		}
+	}
+	if reply.Answers() && reply != expected && reply != r.Dest && (reply != x.moved || !first) {
+		q.throttle.Surprised(p.Router(reply))
+	}
+	foreign := x.Foreign(d)
+	switch {
+	case !reply.Answers() && q.Dark && r.Unanswered >= 2 && !foreign:
+		return gone
+	case !expected.Answers() && !foreign && q.familiarity(reply) == typical:
+		return gone
+	case !reply.Answers() || !expected.Answers():
+		return unread
+	case reply == expected && (ttl == x.own || first && x.sure && x.chance(x.member) < retractAt || q.Dark && x.chance(x.member) < retractAt):
+		return inPlace
+	case reply == expected && ttl == x.own+1 && !first && x.aim != toReturn && !q.failed() && x.tellsBeyond(ttl):
+		// If a router has run out of replies, only the paths that have left it are answered there.
+		return inPlace
+	case ttl == x.own && !q.failed() && x.ownStays > 0 && x.v.Forks().Varies(x.was, ttl) && x.v.Forks().Has(reply) && q.familiarity(reply) < typical:
+		// A balancer's other way is no move, if the vantage point still has this one.
+		return inPlace
+	case reply == expected || x.v.Forks().Explain(x.was, ttl, reply):
+		return unread
+	}
+	k := ttl - x.hop - nearest
+	sign := q.familiarity(reply)
+	if !foreign && k < offsets && 2*q.tells.shifted[k] > q.tells.seen[k] && x.was.Crosses(reply) {
+		sign = typical
+	}
+	switch {
+	case foreign && sign < typical, x.v.Forks().Varies(x.was, ttl) && sign == unfamiliar:
+		return unread
+	case q.Dark && sign < typical && reply != q.Cell.Hop && r.Manner != probe.Refused:
+		return strange // a packet that gets past a hole by another way shows no outage
+	case q.Dark && q.Cell.Past && sign == unfamiliar && reply != q.Cell.Hop, !x.marks[x.member].moved() && !q.believes(x.asOf(now), x.chance(x.member), sign):
+		return strange
+	}
+	return gone
+}
+
+// asOf returns the time by which the site judges the reply. A vantage point that has been away begins its search when it returns.
+func (x *question) asOf(now route.Time) route.Time {
+	if x.v.Returned() <= x.q.Seen || x.group(x.member).standing != inDoubt {
+		return now
+	}
+	return min(now, x.q.Seen.Add(x.q.Lost()+term.Converging+now.Sub(x.v.Returned())))
+}
+
+// tellsBeyond reports whether a path that is silent at the site's own TTL, and unchanged at the next, has stayed.
+func (x *question) tellsBeyond(ttl int) bool {
+	t, k := &x.q.tells, ttl-x.hop-nearest
+	if k >= offsets {
+		return false
+	}
+	answers := 2*t.seen[x.own-x.hop-nearest] > len(t.all)
+	return answers && 10*t.differ[k] >= 9*max(t.seen[k], 1) || t.sure(t.byLeg[x.group(x.member).row.Leg], k)
+}
+
+// task returns the check, whose result is recorded for the member. Then done, if set, hears what it showed.
+func (x *question) task(purpose probe.Purpose, fair bool, done func(reading)) spend.Task {
+	return spend.CheckTask(x.Dests[x.member], x.ttls, purpose, func(now route.Time, f *shard.Finding) {
+		if f == nil || x.e.Over() {
+			return
+		}
+		i, found := x.member, x.read(now, f)
+		switch {
+		case found == inPlace && !x.e.Ebbing(now):
+			x.record(now, i, f.Result.At, stayed, fair)
+			x.share(now, i, f.Result.At, stayed, fair)
+		case found == gone && f.Result.Hop.Answers():
+			if int(f.Result.TTL) == x.own {
+				x.offHop.Add(uint32(f.Dest))
+			}
+			if f.Result.Manner == probe.Refused {
+				x.refused.Add(uint32(f.Dest))
+			} else {
+				x.passedOn = true
+			}
+			x.holdProof(now, f)
+			x.record(now, i, f.Result.At, checked, fair)
+			x.share(now, i, f.Result.At, checked, fair)
+		case found == gone:
+			x.offHop.Add(uint32(f.Dest))
+			x.record(now, i, f.Result.At, dark, fair)
+		case found == strange:
+			x.v.TraceSoon(now, spend.Suspect{Dest: f.Dest, TTL: int(f.Result.TTL)}, route.Silent)
+			fallthrough
+		case found == unread:
+			if x.marks[i] == unasked && found == unread {
+				x.set(i, retry)
+			} else if x.marks[i] < silent {
+				x.set(i, silent)
+				if found == unread && x.group(i).standing != inferredStayed && x.was.At(x.own).Answers() {
+					x.unclear = append(x.unclear, i)
+				}
+			}
+			x.idle, x.q.stale = 0, x.q.stale || purpose == probe.Reach
+			x.Rouse()
+		}
+		if done != nil {
+			done(found)
+		}
+	})
+}
+
+// unseenRouter stands for the router, silent or not yet met, at some distance from a site.
+func unseenRouter(site uint32, offset int) routeset.HopID {
+	return routeset.HopID(term.Mix(site, uint32(offset)) | 1<<31)
+}

@@ -1,0 +1,219 @@
+package site
+
+import (
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/plan/spend"
+	"changewatch.dev/changewatch/internal/plan/term"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// auditsPerSecond of a site's verifying checks, in all shards, are fair samples too.
+const auditsPerSecond = 400
+
+// SampleLanes adds the samples, the checks that verify, and the traces for lessons.
+func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
+	for _, t := range a.parts {
+		if len(t.picks)+len(t.referred) > 0 {
+			weight, u := spend.LearnWeight/8.0, pace.Idle
+			if t.presses() {
+				weight, u = spend.LearnWeight, pace.Pressing
+				a.v.Press(now)
+			}
+			lanes = append(lanes, spend.Lane{Weight: weight, Next: func() (spend.Task, bool) { return t.nextSample(now, u) }})
+		}
+	}
+	for _, t := range a.parts {
+		if t.idle < len(t.Dests) && t.q.assessed != 0 {
+			weight := float64(spend.VerifyWeight)
+			if t.q.model.Hashed() {
+				weight = spend.LearnWeight
+			} else if a.v.IsPressed(now) {
+				weight /= 8
+			}
+			if t.q.Dark {
+				weight *= 2 * spend.PerTrace
+			}
+			next := func() (spend.Task, bool) { return t.nextVerification(now) }
+			// A part that can be verified within a minute is, and so is one that nothing else can settle.
+			if !t.q.model.Hashed() && (len(t.Dests) > 60*a.v.Budget() || now.Sub(t.q.Seen) > term.Pursuit/2 || a.v.IsPressed(now) && len(t.Dests) > 2*a.v.Budget()) {
+				next = a.v.Rest(now, next)
+			}
+			lanes = append(lanes, spend.Lane{Weight: weight, Next: next})
+		}
+		if len(t.unclear) > 0 || len(t.q.tells.all) < enoughLessons && now.Sub(t.q.Seen) < term.Converging && t.q.Cell.Wide() {
+			next := a.v.ForLessons(now, func() (spend.Task, bool) { return t.nextLesson(now) })
+			if len(t.q.tells.all) >= fewLessons {
+				next = a.v.Rest(now, next)
+			}
+			lanes = append(lanes, spend.Lane{Weight: spend.SuspectWeight * spend.PerTrace, Next: next})
+		}
+	}
+	return lanes
+}
+
+func (t *Part) nextSample(now route.Time, u pace.Urgency) (spend.Task, bool) {
+	for len(t.referred) > 0 {
+		if i := term.Pop(&t.referred); t.marks[i] < silent && t.v.MayProbe(t.Dests[i]) {
+			if x, ok := t.ask(now, i, toLearn, pace.Urgent); ok {
+				return x.task(probe.Reach, false, nil), true
+			}
+		}
+	}
+	for n := 0; n < len(t.picks) && n < spend.Refusals; n++ {
+		i := t.picks[n]
+		if t.marks[i] < silent && t.v.MayProbe(t.Dests[i]) {
+			deepest, j := t.deepest(i)
+			x, ok := deepest.ask(now, j, toLearn, u)
+			if !ok {
+				continue
+			}
+			t.picks[n] = t.picks[0]
+			t.picks, t.q.sent = t.picks[1:], t.q.sent+1
+			return x.task(probe.Reach, true, nil), true
+		}
+		t.picks[n] = t.picks[0]
+		t.picks, n = t.picks[1:], n-1
+	}
+	return spend.Task{}, false
+}
+
+// needsProbe reports whether a member should have a probe of its own, now that samples have done what they can.
+func (t *Part) needsProbe(i int32) bool {
+	g, m := t.group(i), t.marks[i]
+	if t.q.Dark && (m == dark || m < silent && g.standing == inferredMoved) {
+		return true
+	}
+	// A few paths are quicker to probe than to reason about.
+	return m < silent && (g.standing == inferredMoved || len(t.Dests) <= t.v.Budget()/4 || len(t.Dests) <= 8*t.v.Budget() && len(t.picks) == 0 && t.q.assessed.Sub(t.q.Seen) > term.Converging/4 && t.q.model.Rate() > doubtAt/4 || g.chance >= doubtAt/4 && (len(t.picks) == 0 || t.q.model.Hashed()))
+}
+
+func (t *Part) nextVerification(now route.Time) (spend.Task, bool) {
+	q := t.q
+	// The paths in doubt come before those that are reported already.
+	doubting := (q.model.Hashed() || t.Unsure.GetCardinality() > t.Mute.GetCardinality()) && t.doubts > 0 && !t.Unsure.IsEmpty()
+	for steps, refused := 0, 0; steps < 512 && refused < spend.Refusals && t.idle < len(t.Dests); steps++ {
+		t.cursor = (t.cursor + t.stride) % len(t.Dests)
+		i := int32(t.cursor)
+		if len(t.heavy) > 0 && q.assessed.Sub(q.Seen) > time.Second {
+			i = t.heavy[0]
+		}
+		if !t.needsProbe(i) || !t.v.Wanted(t.Dests[i]) {
+			if t.idle++; t.group(i).standing == inDoubt && t.marks[i] < silent && len(t.picks) > 0 {
+				t.idle = 0
+			}
+			if len(t.heavy) > 0 && i == t.heavy[0] {
+				t.heavy, t.idle = t.heavy[1:], 0
+			}
+			continue
+		}
+		if t.idle = 0; t.v.IsBusy(t.Dests[i]) || doubting && t.group(i).standing == inferredMoved && steps%16 != 15 {
+			if len(t.heavy) > 0 && i == t.heavy[0] {
+				t.heavy = t.heavy[1:]
+			}
+			continue
+		}
+		if job, ok := t.verify(now, i); ok {
+			return job, true
+		}
+		refused++
+	}
+	return spend.Task{}, false
+}
+
+func (t *Part) verify(now route.Time, i int32) (spend.Task, bool) {
+	q, g := t.q, t.group(i)
+	if q.Dark && (t.marks[i] == dark || g.standing == inferredMoved) && (g.tried || t.marks[i] == dark) {
+		return t.trace(now, i, pace.Idle, probe.Verify)
+	}
+	aim := toLearn
+	// A sample is fair only if a stay would have shown, and whether it counts is settled before the reply is known.
+	fair := (!g.tried || t.e.p.rng.IntN(32) == 0) && spend.Allow(&q.audited, now, auditsPerSecond*q.share()+2)
+	if g.standing == inferredMoved && !fair {
+		aim = toVerify
+	}
+	if !q.throttle.Open(now, q.rate()) {
+		return spend.Task{}, false
+	}
+	x, ok := t.ask(now, i, aim, pace.Idle)
+	if !ok {
+		return spend.Task{}, false
+	}
+	q.throttle.Admit(now, q.rate())
+	return x.task(probe.Verify, fair, nil), true
+}
+
+// trace remaps a member around the site's hop.
+func (t *Part) trace(now route.Time, i int32, u pace.Urgency, purpose probe.Purpose) (spend.Task, bool) {
+	q, p, ttl := t.q, t.e.p, int(t.group(i).ttl)
+	r, _ := t.v.Routes.Route(t.Dests[i], nil)
+	var hops []route.Addr
+	for k := -nearest - 2; k < offsets && k < -nearest+4; k++ {
+		if at := ttl + nearest + k; k < -nearest || q.Cell.Past && at == ttl {
+			hops = append(hops, r.At(at))
+		} else if len(q.tells.all) > 0 {
+			hops = append(hops, q.tells.responder(q.tells.all[p.rng.IntN(len(q.tells.all))], r, at, k))
+		}
+	}
+	// A remap asks the hops at the edge of a change twice.
+	if !p.spend.Book(now, u, q.rate()/2, hops...) {
+		return spend.Task{}, false
+	}
+	guessed := t.group(i).row.Source == predicted
+	if r.At(ttl) != q.Cell.Hop || t.Foreign(t.Dests[i]) {
+		ttl = 0
+	}
+	job := spend.TraceTask(t.Dests[i], ttl, purpose)
+	job.Done = func(now route.Time, f *shard.Finding) {
+		switch {
+		case f == nil || t.e.Over() || t.marks[i] == traced:
+		case guessed && t.marks[i].open():
+			// Its route before was never measured. It is taken to have crossed the hop if it now goes the way of those that did.
+			m := stayed
+			if slices.ContainsFunc(f.Result.Trace.Route.Hops, func(h route.Addr) bool { return 2*q.tells.joined[h] > q.tells.traces }) {
+				m = checked
+			}
+			t.record(now, i, f.Result.At, m, true)
+		case f.Verdict == shard.Confirmed && q.Cell.Holds(f.Result.Trace.Route) && t.marks[i] != checked && !t.e.Ebbing(now):
+			t.set(i, retry)
+			if details := f.Result.Trace.Details; len(details) >= int(t.group(i).ttl) && !details[t.group(i).ttl-1].Carried {
+				t.record(now, i, f.Result.At, stayed, false)
+			}
+		case t.marks[i] == dark:
+			t.set(i, checked) // it is not traced again and again
+		case t.marks[i].open():
+			t.set(i, silent)
+		}
+	}
+	return job, true
+}
+
+// nextLesson traces a member whose checks told nothing, or else a moved one, while the site has few traces.
+func (t *Part) nextLesson(now route.Time) (spend.Task, bool) {
+	q, p := t.q, t.e.p
+	for len(t.unclear) > 0 {
+		i := t.unclear[0]
+		if t.marks[i] != silent || !t.v.MayProbe(t.Dests[i]) || t.group(i).standing == inferredMoved && len(t.unclear) > 8 {
+			term.Pop(&t.unclear)
+			continue
+		}
+		job, ok := t.trace(now, i, pace.Pressing, probe.Verify)
+		if ok {
+			term.Pop(&t.unclear)
+		}
+		return job, ok
+	}
+	if len(q.tells.all) >= enoughLessons || t.Moved.IsEmpty() || q.taught > now {
+		return spend.Task{}, false
+	}
+	if i, ok := t.find(term.Some(p.rng, &t.Moved)); ok && t.marks[i] != traced && t.v.MayProbe(t.Dests[i]) && !t.Foreign(t.Dests[i]) {
+		// The first few traces open other TTLs to the samples. The rest can wait.
+		spend.Allow(&q.taught, now, min(enoughLessons/3*q.share()+0.3, float64(t.v.Budget()*len(p.scene.Vantages()))/float64(20+8*len(q.tells.all))))
+		return t.trace(now, i, pace.Urgent, probe.Verify)
+	}
+	return spend.Task{}, false
+}

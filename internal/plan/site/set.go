@@ -1,0 +1,185 @@
+package site
+
+import (
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/belief"
+	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/plan/report"
+	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/term"
+	"changewatch.dev/changewatch/internal/plan/watch"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// Set is the work on the sites of one round of an event. They learn from each other's samples.
+type Set struct {
+	*report.Report
+	p         *Sampler
+	inquiries []*Inquiry
+	holdings  []*Holding // by the vantage point's index
+	word      *belief.Word
+	// refreshed is when the word last was.
+	refreshed route.Time
+	// wrong is the errors to be expected at all the sites.
+	wrong float64
+	// concluded says that none is being sampled any more.
+	concluded bool
+}
+
+// Holding is a set's work at one vantage point.
+type Holding struct {
+	*report.Account
+	e     *Set
+	v     *scene.Vantage
+	parts []*Part
+	// untested are the paths whose proofs wait for the test of a swap.
+	untested roaring.Bitmap
+	// wanted are the paths to trace next, as of wantedAt. tracingAll says that more will be as soon as these have gone.
+	wanted     []routeset.Dest
+	wantedAt   route.Time
+	tracingAll bool
+}
+
+// Open begins the work for a report.
+func (p *Sampler) Open(r *report.Report) *Set {
+	p.sets[r.Footprint] = &Set{Report: r, p: p, word: p.newWord()}
+	return p.sets[r.Footprint]
+}
+
+func (p *Sampler) newWord() *belief.Word {
+	return belief.NewWord(func(o atlas.Origin) []route.ASN { return p.Atlas.Providers(o) })
+}
+
+// CloseSet ends it.
+func (e *Set) CloseSet() {
+	delete(e.p.sets, e.Footprint)
+	for _, q := range e.inquiries {
+		delete(e.p.inquiries, q.ID)
+	}
+}
+
+// HoldingOf returns the work that goes with one of the report's accounts.
+func (e *Set) HoldingOf(a *report.Account) *Holding {
+	for len(e.holdings) <= a.Vantage().Index {
+		next := e.Accounts()[len(e.holdings)]
+		e.holdings = append(e.holdings, &Holding{Account: next, e: e, v: next.Vantage()})
+	}
+	return e.holdings[a.Vantage().Index]
+}
+
+// HoldingAt returns the work at a vantage point.
+func (e *Set) HoldingAt(v *scene.Vantage) *Holding { return e.HoldingOf(e.Account(v)) }
+
+// UpdateSites takes in the sites that the catalog has named.
+func (e *Set) UpdateSites(named []*scene.Site) {
+	for _, s := range named {
+		q := e.p.inquiries[s.ID]
+		if q == nil {
+			q = e.newInquiry(s)
+		} else if s.Restarted > q.restarted {
+			q.restart()
+		}
+		q.restarted = s.Restarted
+	}
+}
+
+// AbsorbSites takes over the work on an event whose report has become part of this one's.
+func (e *Set) AbsorbSites(from *Set) {
+	for _, q := range from.inquiries {
+		q.e, q.stale = e, true
+		q.model.Listen(e.word)
+	}
+	e.inquiries, from.inquiries = append(e.inquiries, from.inquiries...), nil
+	for _, was := range from.holdings {
+		a := e.HoldingAt(was.v)
+		for _, t := range was.parts {
+			t.Holding = a
+		}
+		a.parts, was.parts = append(a.parts, was.parts...), nil
+	}
+}
+
+// Step moves every site on.
+func (e *Set) Step(now route.Time) {
+	if e.wrong = 0; now.Sub(e.refreshed) >= time.Second {
+		e.refreshed = now
+		e.word.Refresh()
+		for i := 0; e.Wide() && now.Sub(e.Began) < term.Pursuit && !e.Stirring(now) && i < len(e.Accounts()); i++ {
+			e.Accounts()[i].Reconcile()
+		}
+	}
+	for _, q := range e.inquiries {
+		e.wrong += q.wrong
+	}
+	for _, q := range e.inquiries {
+		q.step(now)
+	}
+}
+
+// Progress reports whether every site has been assessed, and how many moved paths they expect not to be reported.
+func (e *Set) Progress() (assessed bool, missing float64) {
+	assessed = true
+	for _, q := range e.inquiries {
+		assessed, missing = assessed && q.assessed != 0, missing+q.missing
+	}
+	return assessed, missing
+}
+
+// EmptiedLink reports whether a hop that was in use has ceased to answer.
+func (e *Set) EmptiedLink() bool {
+	return slices.ContainsFunc(e.inquiries, func(q *Inquiry) bool { return q.Held != 0 && q.failed() })
+}
+
+// Place makes members of some paths that were found late.
+func (e *Set) Place(a *report.Account, latecomers []routeset.Dest) {
+	e.HoldingOf(a).place(latecomers)
+}
+
+// DistrustStays starts the sites afresh after an undo that did not last, since what stayed then says nothing. One that always had
+// stays must keep them: without them it infers too much, and the panel takes each mistake for another undo.
+func (e *Set) DistrustStays() {
+	for _, q := range e.inquiries {
+		if q.First.Stayed == 0 {
+			q.restart()
+		}
+	}
+}
+
+// TallySites adds them to the event's tally.
+func (e *Set) TallySites(t *pool.Tally) {
+	hashed := 0.0
+	for _, q := range e.inquiries {
+		if q.paths > 0 {
+			t.Sites = append(t.Sites, pool.SiteTally{Site: q.ID, Paths: q.paths, Moved: int(q.expected + 0.5), Rechecks: q.rechecks, Away: q.TakeAway(), Regained: q.Regained()})
+			if q.rechecks = (belief.Count{}); q.model.Hashed() {
+				hashed += q.expected
+			}
+		}
+	}
+	t.Hashed = 2*hashed > float64(e.Reported())
+}
+
+// Remember picks a few of an undone event's paths, for the watch to keep an eye on.
+func (e *Set) Remember(keep func(*scene.Vantage, watch.Pick)) {
+	for _, a := range e.holdings {
+		for _, t := range a.parts {
+			if !t.Moved.IsEmpty() && t.q.Cell.Wide() {
+				i, _ := t.find(term.Some(e.p.rng, &t.Moved))
+				pick := watch.Pick{Dest: t.Dests[i], TTL: uint8(scene.Telling(t.q.Cell, t.before(i)))}
+				keep(a.v, pick)
+			}
+		}
+	}
+}
+
+// Inquiries returns the work on each site.
+func (e *Set) Inquiries() []*Inquiry { return e.inquiries }
+
+// Parts returns those of the sites that have members here.
+func (a *Holding) Parts() []*Part { return a.parts }

@@ -1,0 +1,67 @@
+// Package term holds what all parts of a shard's planner share: the shard and its atlas, which they read, the decisions
+// and the report to the pool, which they add to, and the count of their work.
+package term
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// Term is one leader's time in charge of a shard.
+type Term struct {
+	State *shard.State
+	Table *routeset.Table
+	Atlas *atlas.Atlas
+	// DrawnPaths is the number of paths that the atlas was drawn from.
+	DrawnPaths int
+	Origins    *asn.Table
+	Weights    *catalog.Weights
+	Start      route.Time
+	// Shard is its number, and shards how many share each router's cap.
+	Shard, Shards int
+	Seed          uint64
+
+	// Decisions are what the shard has yet to commit, and outbox what the pool has yet to hear.
+	Decisions shard.Decisions
+	Outbox    pool.Report
+	// PoolHeard is when the pool last answered, and PoolAway says that the last report got no answer.
+	PoolHeard route.Time
+	PoolAway  bool
+
+	// OnPause, if set, lets the shard apply more results.
+	OnPause func() time.Duration
+
+	work, sliceEnd uint64
+}
+
+// Pause marks a point at which the shard may change.
+func (t *Term) Pause() {
+	if t.OnPause != nil {
+		t.OnPause()
+	}
+}
+
+// Worked counts some paths and nodes as visited.
+func (t *Term) Worked(n uint64) { t.work += n }
+
+// Work returns how many have been.
+func (t *Term) Work() uint64 { return t.work }
+
+// BeginSlice begins the work of one round of decisions.
+func (t *Term) BeginSlice() { t.sliceEnd = t.work + slice }
+
+// HasTime reports whether any of the slice is left.
+func (t *Term) HasTime() bool { return t.work < t.sliceEnd }
+
+// Router returns the router that a hop is an address of.
+func (t *Term) Router(hop route.Addr) routeset.HopID { return t.Atlas.Router(t.Atlas.ID(hop)) }
+
+// slice bounds the work of one Decide to some tens of milliseconds, since orders wait for it.
+const slice = 400_000

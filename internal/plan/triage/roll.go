@@ -1,0 +1,291 @@
+package triage
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/spend"
+	"changewatch.dev/changewatch/internal/plan/term"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// roll is the shard's part in a roll call: fair samples of the paths in each cell that nothing explains yet.
+type roll struct {
+	call   *pool.Call
+	began  route.Time
+	answer pool.Answer
+	// spent counts its probes by the vantage point's index.
+	spent []int
+	cells []rollCell
+	// news says that the pool has not had the answer as it stands.
+	news bool
+}
+
+type rollCell struct {
+	// unasked is a random draw of its paths.
+	unasked            []scene.Path
+	waiting, repeating int
+}
+
+// repeated is how many of the samples that have moved are asked again, where some have stayed.
+const repeated = 4
+
+// CallRoll begins the shard's part in a roll call.
+func (p *Triage) CallRoll(now route.Time, call *pool.Call) {
+	if slices.ContainsFunc(p.rolls, func(r *roll) bool { return r.call.ID == call.ID && r.call.Change.At == call.Change.At }) {
+		return
+	}
+	c := &call.Change
+	r := &roll{call: call, began: now, news: true, cells: make([]rollCell, len(call.Cells)), spent: make([]int, len(p.scene.Vantages()))}
+	r.answer = pool.Answer{Call: call.ID, Rolls: make([]pool.Roll, len(call.Cells))}
+	r.answer.Known = slices.DeleteFunc(c.Marks(p.Atlas.AS), func(m cause.Mark) bool {
+		return !m.Joined || !p.Atlas.Crossed(m.Border) && p.Atlas.Paths(p.Atlas.ID(m.Hop)) == 0
+	})
+	d, tracked := p.Table.DestOf(c.Dest)
+	if tracked && call.Imported {
+		r.answer.Votes = p.evidence.ZoneVotes(d, c.Zone)
+	}
+	p.rolls = append(p.rolls, r)
+	firsts := make([]int, len(call.Cells))
+	for i, cell := range call.Cells {
+		if !cell.Wide() && !tracked {
+			continue
+		}
+		got := &r.answer.Rolls[i]
+		var doubted int
+		r.cells[i].unasked, got.Paths, doubted = p.drawCell(cell, call, d)
+		got.Heard = p.evidence.Heard(cell.Hop)
+		p.countTraced(r, i, doubted)
+		first := 1
+		if own := p.State.VP(c.VP) != nil; own && cell.Wide() && got.Paths >= term.ManyPaths/10 {
+			first = 4
+		} else if own || got.Paths >= term.ManyPaths {
+			first = 2
+		}
+		firsts[i] = first
+		// Silent samples are slow, so a call has no time to work up to as many as one vantage point's cell needs.
+		if cell.Only != "" && !cell.Hop.Local() && c.Breaks() {
+			p.askRoll(now, r, i, term.RollDraw/2)
+			firsts[i] = 0
+		}
+		p.Pause()
+	}
+	for round := range 4 {
+		for i, first := range firsts {
+			if round < first {
+				p.askRoll(now, r, i, 1)
+			}
+		}
+	}
+	r.check()
+}
+
+// judges reports whether a path is one by which a call's cell is judged: in it, and in none of the narrower ones.
+// A shared hop's cell for one vantage point has no narrower ones.
+func (p *Triage) judges(cell cause.Cell, c *cause.Change, v *scene.Vantage, d routeset.Dest) bool {
+	dest, origin := p.Table.Addr(d), p.Atlas.Class(d).Origin
+	switch {
+	case !cell.Admits(v.Name, dest, origin):
+		return false
+	case cell.Dest.Answers():
+		return v.Name != c.VP
+	case cell.Wide() && (cell.Only == "" || cell.Hop.Local()):
+		own, _ := p.Table.DestOf(c.Dest)
+		return dest != c.Dest && origin != p.Atlas.Class(own).Origin
+	}
+	return dest != c.Dest
+}
+
+// countTraced adds the paths that have been traced off the cell already, if they are too many to leave out.
+// The paths that another site has in doubt are not sampled, but may well have stayed.
+func (p *Triage) countTraced(r *roll, i, doubted int) {
+	cell, c, got := r.call.Cells[i], &r.call.Change, &r.answer.Rolls[i]
+	var traced []*looseChange
+	for _, o := range p.news {
+		if !o.Stale && !o.Taken && o.Key.At > c.At.Add(-term.EarlySign) && o.Old.Crosses(cell.Hop) && p.judges(cell, c, o.V, o.Dest) && cell.Left(o.Old, o.New) {
+			traced = append(traced, o)
+		}
+	}
+	n := len(traced)
+	if 4*n <= got.Paths+doubted {
+		return
+	}
+	got.Paths, got.Count.Moved = got.Paths+n, int32(min(n, term.RollDraw))
+	// They take the place of the first samples, which would have been repeated to rule out a balancer.
+	if r.call.MayWaver && n >= repeated {
+		for _, o := range traced[n-repeated:] {
+			if ttl := scene.Telling(cell, o.Old); ttl > 0 && o.New.Expect(ttl) != o.Old.Expect(ttl) {
+				p.askAgain(r, i, o.Path, o.Old, ttl, o.New.Expect(ttl))
+				p.askAgain(r, i, o.Path, o.Old, ttl, o.New.Expect(ttl))
+			}
+		}
+	}
+}
+
+// drawCell returns an even draw of the paths by which a cell is judged, about how many there are, and how many more another site has in doubt.
+func (p *Triage) drawCell(cell cause.Cell, call *pool.Call, own routeset.Dest) (drawn []scene.Path, size, doubted int) {
+	const tries = 4 * term.RollDraw
+	var buf [route.MaxHops + 1]route.Addr
+	population, at := p.Population(cell, own)
+	c, tried, found := &call.Change, 0, 0
+	for i, from := 0, p.rng.IntN(population+1); i < min(population, tries) && len(drawn) < term.RollDraw; i++ {
+		n := (from + i) % population
+		if population > tries {
+			n = p.rng.IntN(population)
+		}
+		o := at(n)
+		if tried++; o.V.Absent() || !p.judges(cell, c, o.V, o.Dest) || o.V.Claimed(o.Dest) > o.V.LiveDetours(o.Dest) {
+			continue
+		}
+		r := o.V.Believed(o.Dest, buf[:0])
+		if ttl := scene.Telling(cell, r); ttl > 0 && p.books.Expected(o.V, o.Dest) {
+			doubted++
+		} else if ttl > 0 {
+			if found++; (!c.Dark() || p.silenceAnswers(call, r, ttl)) && !p.spend.Barred().Contains(uint32(o.Dest)) && !slices.Contains(drawn, o) {
+				drawn = append(drawn, o)
+			}
+		}
+	}
+	p.rng.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
+	p.Worked(uint64(10 * tried))
+	return drawn, population * found / max(tried, 1), population * doubted / max(tried, 1)
+}
+
+// silenceAnswers reports whether a sample that is silent from a TTL on has moved like a call's dark change.
+func (p *Triage) silenceAnswers(call *pool.Call, r route.Route, ttl int) bool {
+	return call.Contrasted && r.Stop == route.Gap || p.evidence.SilenceTells(r, ttl, call.Change.At)
+}
+
+// askRoll sends n more of a cell's samples.
+func (p *Triage) askRoll(now route.Time, r *roll, i, n int) {
+	cell, state, count := r.call.Cells[i], &r.cells[i], &r.answer.Rolls[i].Count
+	c := &r.call.Change
+	for ; n > 0 && len(state.unasked) > 0; n-- {
+		o := term.Pop(&state.unasked)
+		was := o.V.Believed(o.Dest, nil)
+		ttl := scene.Telling(cell, was)
+		// A cell that one vantage point has to itself must not take all its probes.
+		if ttl == 0 || o.V.Swamped() && !r.atCut(i) || o.V.Index >= len(r.spent) || r.spent[o.V.Index] > o.V.Budget() && count.Total()+state.waiting >= 2 {
+			continue
+		}
+		r.spent[o.V.Index]++
+		state.waiting++
+		p.spend.Pacer.Book(now, p.Router(was.At(ttl)), 1, p.spend.EvenRate())
+		r.send(i, o.V, spend.CheckTask(o.Dest, spend.Onward(was, ttl), probe.Triage, func(now route.Time, f *shard.Finding) {
+			switch state.waiting--; {
+			case f == nil:
+			case f.Result.Hop != was.Expect(int(f.Result.TTL)) && (o.V.Excused(o.Dest, was, was.At(ttl), f.Result.Hop) || cell.Past && o.V.Excused(o.Dest, was, cell.Hop, f.Result.Hop)):
+				r.answer.Rolls[i].Excused++
+			case f.Result.Hop.Answers() && f.Result.Hop != was.Expect(int(f.Result.TTL)) && (!was.Crosses(f.Result.Hop) || !o.V.Forks().Explain(was, ttl, f.Result.Hop)),
+				c.New.Stop.Broken() && p.evidence.Differs(was, f) && (f.Result.Hop.Answers() || was.Stop == route.Reached || c.Dark() && p.silenceAnswers(r.call, was, ttl)):
+				if o.V.Lone(o.Dest, was.At(ttl)) {
+					r.answer.Rolls[i].Lone++
+				}
+				if !f.Result.Hop.Answers() && p.State.Follows(roster.SecondVersion) {
+					r.answer.Rolls[i].Silent++
+				}
+				// In a black hole, a path that goes on by another way has been moved by something else.
+				if count.Add(!cell.Past || !c.Dark() || !f.Result.Hop.Answers() || f.Result.Hop == cell.Hop); r.call.MayWaver && (count.Moved <= 2 || count.Moved <= repeated && count.Stayed > 0) {
+					p.askAgain(r, i, o, was, int(f.Result.TTL), f.Result.Hop)
+					if count.Stayed > 0 || count.Moved == 1 && len(state.unasked) > 0 {
+						p.askAgain(r, i, o, was, int(f.Result.TTL), f.Result.Hop)
+					}
+				}
+			case f.Result.Hop.Answers() && (int(f.Result.TTL) == ttl || c.Dark() || int(f.Result.TTL) == ttl+1 && bypassed(c, cell)):
+				count.Add(false)
+			case f.Result.Hop.Answers() && !cell.Past:
+				r.answer.Rolls[i].Mute++
+			}
+			r.answer.Rolls[i].Heard = p.evidence.Heard(cell.Hop)
+			if now.Sub(r.began) < pool.CallLife*2/3 {
+				p.pressRoll(now, r)
+			}
+			r.check()
+		}))
+	}
+}
+
+// bypassed reports whether a change took its path away from the router of a cell's hop, and not just onto another of
+// its links. A path that goes on from that router has then stayed, even if the router had no reply left for it.
+func bypassed(c *cause.Change, cell cause.Cell) bool {
+	left := c.Zone.Left()
+	return !cell.Past && (len(left) == 0 || left[len(left)-1] != cell.Hop || !c.Zone.Join.Answers())
+}
+
+// pressRoll sends more samples to the cells that may yet prove the best, for as long as they show a rate that matters.
+func (p *Triage) pressRoll(now route.Time, r *roll) {
+	worth, best := make([]float64, len(r.cells)), 0.0
+	for i, got := range r.answer.Rolls {
+		if rate := got.Count.Rate(0.3, 1); got.Count.Moved > 0 {
+			worth[i] = float64(got.Paths) * rate * rate
+			best = max(best, worth[i])
+		}
+	}
+	for i, got := range r.answer.Rolls {
+		want := min(4*int(got.Count.Moved), term.RollDraw)
+		if got.Count.Stayed == 0 {
+			want = min(want, term.RollDraw/2)
+		}
+		if 3*worth[i] < best {
+			want = 0
+		}
+		p.askRoll(now, r, i, max(want, 1)-got.Count.Total()-got.Excused-r.cells[i].waiting)
+	}
+}
+
+// askAgain repeats a sample that had moved. If the old hop answers now, a router is balancing packet by packet,
+// or had only run out of replies.
+func (p *Triage) askAgain(r *roll, i int, o scene.Path, was route.Route, ttl int, next route.Addr) {
+	at, old := spend.TTLs{uint8(ttl)}, was.Expect(ttl)
+	if !next.Answers() {
+		at[1] = at[0]
+	}
+	r.cells[i].repeating++
+	r.send(i, o.V, spend.CheckTask(o.Dest, at, probe.Triage, func(_ route.Time, f *shard.Finding) {
+		switch r.cells[i].repeating--; {
+		case f == nil:
+		case f.Result.Hop == next:
+			r.answer.Rolls[i].Steady++
+		case f.Result.Hop == old || f.Result.Hop.Answers() && !r.call.Change.New.Stop.Broken():
+			r.answer.Rolls[i].Wavered++
+		}
+		r.check()
+	}))
+}
+
+// send queues a check for a cell, for as long as its result would come in time.
+// In a black hole there may be probes for only a few, so those of the place where the path was cut go first.
+func (r *roll) send(i int, v *scene.Vantage, t spend.Task) {
+	if t.Lapses, t.Ahead = r.began.Add(pool.CallLife), r.atCut(i); r.call.Change.Breaks() {
+		t.Lapses = t.Lapses.Add(-darkWait)
+	}
+	v.Urge(t)
+}
+
+// atCut reports whether a cell has all the paths of the hop at which the change broke off.
+func (r *roll) atCut(i int) bool {
+	cell := r.call.Cells[i]
+	return r.call.Change.Breaks() && cell.Wide() && (cell.Past || cell.Hop == r.call.Cells[0].Hop)
+}
+
+func (r *roll) check() {
+	r.news, r.answer.Done = true, !slices.ContainsFunc(r.cells, func(c rollCell) bool { return c.waiting+c.repeating > 0 })
+}
+
+// AnswerRolls adds the answers that have changed to a report.
+func (p *Triage) AnswerRolls(now route.Time, r *pool.Report) {
+	p.rolls = slices.DeleteFunc(p.rolls, func(roll *roll) bool {
+		if roll.news {
+			a := roll.answer
+			a.Rolls, roll.news = slices.Clone(a.Rolls), false
+			r.Answers = append(r.Answers, a)
+		}
+		return now.Sub(roll.began) > 2*pool.CallLife
+	})
+}

@@ -1,0 +1,117 @@
+package undo
+
+import (
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/site"
+	"changewatch.dev/changewatch/internal/plan/term"
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// Panel asks an event's moved paths, drawn at random, whether they are back.
+type Panel struct {
+	*site.Set
+	p       *Judge
+	hosting hosting
+
+	credit float64
+	paid   route.Time
+	// ebbed says that the event was ebbing at the last look.
+	ebbed bool
+	// vouched and belied are when a trace last bore out a check that had found a path back, and when one did not.
+	vouched, belied route.Time
+	// returns counts the latest looks that found a path back, and witnesses those that found it on a hop which it had lost.
+	// bypasses counts the traces that got round an outage instead.
+	returns, witnesses, bypasses float64
+	// back and away count the looks that the pool has not had.
+	back, away int
+	// cutOff holds the site of each of those that found its path still cut off.
+	cutOff []cause.SiteID
+	// reserved is the time until which its own part of the budget is spent.
+	reserved route.Time
+	// drought counts the looks that have been due since the last that gave a vote at a site, and dry is when the first was.
+	drought int
+	dry     route.Time
+	// isDeserted is the answer of that name, as of polled.
+	isDeserted bool
+	polled     route.Time
+}
+
+// The looks a second at one event, in all shards together.
+const (
+	calmLooks    = 4
+	stirredLooks = 40
+	// Background changes nearly always last.
+	lastingLooks = 0.25
+)
+
+// SendLooks asks as many paths as are due.
+func (e *Panel) SendLooks(now route.Time) {
+	p, rate := e.p, float64(calmLooks)
+	if e.ebbed && !e.Ebbing(now) {
+		e.DistrustStays()
+	}
+	switch e.ebbed = e.Ebbing(now); {
+	case e.Stirring(now), now.Sub(e.Hurried()) < scene.RecantAfter:
+		rate = stirredLooks
+	case e.Status == event.Forming && now.Sub(e.Began) < term.Converging/4:
+		rate = 3 * calmLooks
+	case e.Background && now.Sub(e.Began) > 2*term.Pursuit:
+		rate = lastingLooks
+	case e.Background, now.Sub(e.Began) > event.SettleAfter:
+		rate = 4 * lastingLooks
+	}
+	if e.paid == 0 {
+		e.credit = p.rng.Float64()
+	}
+	share := float64(e.Reported()) / float64(max(e.Paths, e.Reported(), 1))
+	if e.Paths == 0 {
+		share /= float64(p.Shards)
+	}
+	e.credit += rate * share * min(now.Sub(e.paid), scene.LastPace).Seconds()
+	for e.paid = now; e.credit >= 1 && e.Reported() > 0; e.credit-- {
+		if e.drought++; e.drought == 1 {
+			e.dry = now
+		}
+		for tries := 0; tries < 8 && !e.look(now, tries >= 6); tries++ {
+		}
+	}
+}
+
+// noteLook counts a look for the site. Only a path that no other event holds away shows that it is still down.
+func (a *looker) noteLook(now route.Time, t *site.Part, d routeset.Dest, back, cutOff bool) {
+	if back {
+		t.Site.SawBack(now)
+	} else if a.v.Claimed(d) <= 1 && a.e.p.State.Follows(roster.SecondVersion) {
+		if t.Site.CountAway(); cutOff && a.e.Cuts() {
+			a.e.cutOff = append(a.e.cutOff, t.Site.ID)
+		}
+	}
+}
+
+func (e *Panel) looked(now route.Time, back bool) {
+	e.drought = 0
+	e.vote(now, back)
+}
+
+func (e *Panel) vote(now route.Time, back bool) {
+	if e.CountLook(now, back); back {
+		e.back++
+		e.returns, e.witnesses, e.bypasses = 0.95*e.returns+1, 0.95*e.witnesses, 0.95*e.bypasses
+	} else {
+		e.away++
+	}
+}
+
+// TallyLooks adds what the pool has not had to the event's tally.
+func (e *Panel) TallyLooks(t *pool.Tally) {
+	t.Back, t.Away, t.Hosting, t.CutOff = e.back, e.away, e.hosting.Hosting, e.cutOff
+	if e.sawRepair() {
+		t.Hosting.Ending, t.Hosting.Mended = false, e.witnesses > 1
+	}
+	e.back, e.away, e.hosting.Home, e.hosting.Abroad, e.cutOff = 0, 0, 0, 0, nil
+}
