@@ -3,6 +3,8 @@
 // The watch meets a change, and triage traces it. The pool then has every shard call the roll of the hops that it left,
 // and makes a site of the one that explains most. Each site gets an inquiry, which samples the paths behind it and
 // infers the rest. All of it is soft state: a new leader rebuilds it from the routes, the ledgers and the pool.
+//
+// Each of those jobs has a package below this one, which only connects them.
 package plan
 
 import (

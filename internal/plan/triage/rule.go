@@ -105,7 +105,7 @@ func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 	for _, z := range c.Zones {
 		for _, hop := range append(z.Left(), z.Branch) {
 			for q := range p.sites.InquiriesAt(hop) {
-				if q.Concerns(c.Change) && (drawn == q.Site.Footprint() || (drawn == nil || drawn.Began < q.Site.Footprint().Began || q.Empty()) && q.Expects(now, c.Change)) {
+				if q.Concerns(c.Change) && (drawn == q.Footprint() || (drawn == nil || drawn.Began < q.Footprint().Began || q.Empty()) && q.Expects(now, c.Change)) {
 					q.Take(now, c.Change)
 				}
 			}

@@ -46,7 +46,7 @@ type looker struct {
 	v *scene.Vantage
 }
 
-func (e *Panel) lookerOf(h *site.Holding) *looker { return &looker{h, e, h.Account.Vantage()} }
+func (e *Panel) lookerOf(h *site.Holding) *looker { return &looker{h, e, h.Vantage()} }
 
 // affords reports whether the vantage point can take one more check.
 func (a *looker) affords(now route.Time) bool { return a.v.AffordsRecheck(now, a.e.Stirring(now)) }
