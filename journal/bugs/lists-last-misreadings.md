@@ -13,3 +13,5 @@
 **Weighed.** A label `#N/A` stays text, as in 0.3.0. Refusing it would stop an upgraded server over a list that it had always read as written. The manual had said that any such cell is refused, and was corrected.
 
 **What failed.** A second model showed that the rule for spaces refused a plain comment with two spaces in it, and so stopped a server. It now needs a header, and a mark that is one space from its word. `Mbps` and `mbps` were refused as two units.
+
+**Since then.** A label `#N/A` counts as empty, as a name does. It stops no server, and those rows are no longer one customer.

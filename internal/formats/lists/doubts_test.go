@@ -1,6 +1,9 @@
 package lists
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestAnExclusionsCommentMayMentionAnAddress(t *testing.T) {
 	const head = "prefix,reason,date\n198.18.7.0/24,abuse,2026-01-02\n"
@@ -45,6 +48,13 @@ func TestABlankCellIsRefusedBesideACellOfTwoWords(t *testing.T) {
 func TestAFailedFormulaNamesNoRouter(t *testing.T) {
 	got, err := parseInventory([]byte("address,router,interface,site\n192.0.2.1,#N/A,#REF!,#N/A\n192.0.2.2,#5,et1,ams\n"))
 	if err != nil || got[0].Router+got[0].Name+got[0].Site != "" || got[1].Router != "#5" {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+func TestAFailedFormulaIsNoLabel(t *testing.T) {
+	got, err := parseDestinations([]byte("address,customer,site\n192.0.2.1,#N/A,ams\n192.0.2.2,\"#N/A Corp\",#REF!\n"))
+	if err != nil || fmt.Sprint(got[0].Labels, got[1].Labels) != "map[site:ams] map[customer:#N/A Corp]" {
 		t.Errorf("got %v, %v", got, err)
 	}
 }

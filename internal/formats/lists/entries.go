@@ -20,7 +20,7 @@ import (
 func Exclusions(path string) ([]netip.Prefix, error) { return load(path, parseExclusions) }
 
 // Destinations reads a list of addresses and prefixes, with any repeats. A row's labels are its other cells, by the names
-// in the header, or as "column_2" and so on. If the list has a column of weights, every row has that label, as a plain number.
+// in the header, or as "column_2" and so on. A failed formula is no label. If the list has a column of weights, every row has that label, as a plain number.
 func Destinations(path string) ([]target.Row, error) { return load(path, parseDestinations) }
 
 func parseExclusions(data []byte) (prefixes []netip.Prefix, err error) {
@@ -102,7 +102,7 @@ func (r row) labels() (labels map[string]string, err error) {
 				return nil, err
 			}
 		}
-		if i == r.key || value == "" {
+		if i == r.key || value == "" || beginsWithError(value) {
 			continue
 		}
 		if labels == nil {

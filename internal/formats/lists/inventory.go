@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
@@ -33,7 +35,7 @@ func (p Interface) Message() *api.Interface {
 func Inventory(path string) ([]Interface, error) { return load(path, parseInventory) }
 
 func parseInventory(data []byte) (interfaces []Interface, err error) {
-	index := map[route.Addr]int{}
+	index, everywhere := map[route.Addr]int{}, map[route.Addr]bool{}
 	err = eachRow(data, func(r row) error {
 		port, err := r.port()
 		if err != nil {
@@ -45,6 +47,10 @@ func parseInventory(data []byte) (interfaces []Interface, err error) {
 			return nil
 		}
 		earlier := &interfaces[i]
+		if (port.Addr.IP().IsLinkLocalUnicast() || port.Addr.Placeholder()) && (earlier.Router != port.Router || earlier.Name != port.Name) {
+			everywhere[port.Addr] = true // any port may have it, so it names none
+			return nil
+		}
 		earlier.PrefixLength, port.PrefixLength = cmp.Or(earlier.PrefixLength, port.PrefixLength), cmp.Or(port.PrefixLength, earlier.PrefixLength)
 		if earlier.PrefixLength != port.PrefixLength {
 			return fmt.Errorf("%v is already listed, in a /%d", port.Addr, earlier.PrefixLength)
@@ -53,7 +59,7 @@ func parseInventory(data []byte) (interfaces []Interface, err error) {
 		}
 		return nil
 	})
-	return whole(interfaces, err)
+	return whole(slices.DeleteFunc(interfaces, func(p Interface) bool { return everywhere[p.Addr] }), err)
 }
 
 var routerNames = []string{"router", "router_name", "device", "device_name", "hostname", "host", "node"}
@@ -70,9 +76,9 @@ func (r row) port() (Interface, error) {
 	mask := r.lengthColumn()
 	read := []int{mask}
 	if r.header != nil {
-		router = r.column(routerNames...)
-		name = r.column("interface", "interface_name", "ifname", "if_name", "intf", "iface", "port", "port_name", "ifdescr", "if_descr")
-		site = r.column("site", "site_name", "location", "pop")
+		router = r.columnLike(routerNames...)
+		name = r.columnLike("interface", "interface_name", "ifname", "if_name", "intf", "iface", "port", "port_name", "ifdescr", "if_descr")
+		site = r.columnLike("site", "site_name", "location", "pop")
 		read = append(read, router) // which may be named by its loopback address
 	}
 	if err := r.lengthUnread(mask); err != nil && mask < 0 {
@@ -82,6 +88,7 @@ func (r row) port() (Interface, error) {
 		return Interface{}, errors.New("cannot tell which column names the router: use the header address,router,interface,site")
 	}
 	port := Interface{route.AddrOf(prefix.Addr()), r.known(router), r.known(name), r.known(site), asn.Canonical(prefix).Bits()}
+	port.Name = r.inSlot(port.Name)
 	if unit, err := parseWhole(r.cell(r.column(unitNames...))); err == nil && port.Name != "" && !strings.Contains(port.Name, ".") {
 		port.Name = fmt.Sprintf("%s.%d", port.Name, unit)
 	}
@@ -90,6 +97,33 @@ func (r row) port() (Interface, error) {
 	}
 	_, errServer := wire.ParseInterface(port.Message())
 	return port, cmp.Or(err, r.secondAddress(beginsWithAddress, read...), r.aligned(), errServer)
+}
+
+// columnLike is column, but if no name fits it also takes one such as "Local Interface" or "Site Code". A far end's does not fit.
+func (r row) columnLike(names ...string) int {
+	if i := r.column(names...); i >= 0 {
+		return i
+	}
+	bare := row{header: slices.Clone(r.header)}
+	for i, name := range bare.header {
+		bare.header[i] = qualifier.ReplaceAllString(name, "")
+	}
+	return bare.column(names...)
+}
+
+var qualifier = regexp.MustCompile(`^(local|our|own|physical|logical|l3)_|_(name|code|label|number)$`)
+
+// inSlot puts the numbers of its slot and subslot before a port that is given by its own number alone. Port 1 of each card is another port.
+func (r row) inSlot(name string) string {
+	if strings.IndexFunc(name, unicode.IsDigit) != 0 || strings.Contains(name, "/") {
+		return name
+	}
+	for _, names := range [][]string{{"subslot", "sub_slot", "pic"}, {"slot", "card", "module", "fpc"}} {
+		if slot, err := parseWhole(r.cell(r.columnLike(names...))); err == nil {
+			name = fmt.Sprintf("%d/%s", slot, name)
+		}
+	}
+	return name
 }
 
 // known is empty for a cell whose formula failed, or all such rows would be one router.

@@ -82,7 +82,7 @@ func parse(r io.Reader) (*asn.Table, error) {
 	}
 }
 
-// addRoutes counts the origins of a prefix. Routes with no AS path, such as static ones, count only if there are no others.
+// addRoutes counts the origins of a prefix. A route with no AS path, such as a static one, may lead to anybody's network.
 func (d *tableDump) addRoutes(record cryptobyte.String, addressSize, pathIDSize int) bool {
 	const sequence, peerAndTime = 4, 6
 	var bits uint8
@@ -99,13 +99,11 @@ func (d *tableDump) addRoutes(record cryptobyte.String, addressSize, pathIDSize 
 		if !record.Skip(peerAndTime+pathIDSize) || !record.ReadUint16LengthPrefixed(&attributes) {
 			return false
 		}
-		if path, found, ok := pathIn(attributes); ok && !found {
-			votes = votes.With(asn.Vote{})
-		} else if ok {
-			votes = votes.With(asn.Vote{Origin: asn.OriginOf(path, 4), Routes: 1})
-		} else {
-			votes = votes.With(asn.Vote{Origin: asn.Unread})
+		origin := asn.Unread
+		if path, found := pathIn(attributes); found {
+			origin = asn.OriginOf(path, 4)
 		}
+		votes = votes.With(asn.Vote{Origin: origin, Routes: 1})
 	}
 	if routes > 0 {
 		d.votes.Insert(prefix, votes)
@@ -113,20 +111,19 @@ func (d *tableDump) addRoutes(record cryptobyte.String, addressSize, pathIDSize 
 	return record.Empty()
 }
 
-// pathIn returns the value of the AS_PATH attribute. It is not ok if the attributes break off before that.
-func pathIn(attributes cryptobyte.String) (path []byte, found, ok bool) {
+// pathIn returns the value of the AS_PATH attribute, unless the attributes end or break off before it.
+func pathIn(attributes cryptobyte.String) (path []byte, found bool) {
 	const asPath, extendedLength = 2, 0x10
 	var flags, kind uint8
 	var value cryptobyte.String
-	for !attributes.Empty() {
-		if ok = attributes.ReadUint8(&flags) && attributes.ReadUint8(&kind); flags&extendedLength != 0 {
-			ok = ok && attributes.ReadUint16LengthPrefixed(&value)
-		} else {
-			ok = ok && attributes.ReadUint8LengthPrefixed(&value)
+	for attributes.ReadUint8(&flags) && attributes.ReadUint8(&kind) {
+		read := attributes.ReadUint8LengthPrefixed
+		if flags&extendedLength != 0 {
+			read = attributes.ReadUint16LengthPrefixed
 		}
-		if !ok || kind == asPath {
-			return value, ok, ok
+		if ok := read(&value); !ok || kind == asPath {
+			return value, ok
 		}
 	}
-	return nil, false, true
+	return nil, false
 }

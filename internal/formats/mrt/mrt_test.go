@@ -73,3 +73,13 @@ func TestEveryTableCountsWithItsCommonestOrigins(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnEmptyPathMakesARouteTheRoutersOwn(t *testing.T) {
+	for attributes, want := range map[string]string{"": "23456", "\x40\x01\x01\x00": "23456", "\x40\x01\x01\x00\x40\x02\x00": "0"} {
+		body := append([]byte{0, 0, 0, 0, 16, 198, 18, 0, 1, 0, 0, 0, 0, 0, 0, 0, byte(len(attributes))}, attributes...)
+		table, err := parse(bytes.NewReader(append([]byte{0, 0, 0, 0, 0, tableDumpV2, 0, 2, 0, 0, 0, byte(len(body))}, body...)))
+		if got := fmt.Sprint(maps.Collect(table.All())); got != "map[198.18.0.0/16:"+want+"]" {
+			t.Errorf("%q: got %s and %v", attributes, got, err)
+		}
+	}
+}

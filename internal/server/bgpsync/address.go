@@ -74,16 +74,18 @@ func (s *space) place(prefix netip.Prefix, e entry) entry {
 	return e
 }
 
-// survey bars what is excluded, and returns the prefixes in which someone else wants a destination at every vantage point.
-func (s *space) survey(c cluster) map[netip.Prefix]bool {
+// survey bars what is excluded, and returns the prefixes in which someone else wants a destination at every vantage point, each with its lowest.
+func (s *space) survey(c cluster) map[netip.Prefix]route.Addr {
 	for _, prefix := range c.excluded {
 		s.barred.Insert(prefix)
 	}
 	s.split = map[netip.Prefix]int{}
-	byHand := map[netip.Prefix]bool{}
+	byHand := map[netip.Prefix]route.Addr{}
 	note := func(addr route.Addr) {
 		prefix, _ := s.holder(target.BareRow(addr).Prefix)
-		byHand[prefix] = true
+		if lowest, noted := byHand[prefix]; !noted || addr.Compare(lowest) < 0 {
+			byHand[prefix] = addr
+		}
 	}
 	for _, addr := range c.common {
 		if l, ours := c.listed[addr]; !ours || l.shared {

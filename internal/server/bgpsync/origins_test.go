@@ -27,11 +27,11 @@ func TestAWithdrawalLeavesADestinationItsAS(t *testing.T) {
 	for _, reply := range []query.Response{query.OutOfReach, query.Answers} { // it may answer only some vantage points
 		h, req := newHost(t), &api.SyncDestinationsRequest{AllowShrink: true}
 		h.cat.Do(&catalog.Entry{Listing: &catalog.Listing{Add: []target.Row{target.BareRow(addr("0.77"))}}})
-		h.sync("0.0/16=8 0.0/24=7", req, "0.77 1.1")
+		h.sync("0.0/16=8 0.0/24=7", req, "0.77[customer:acme] 1.1")
 		h.replies[addr("0.77")] = reply
 		for _, wait := range []time.Duration{0, defaultKeep - time.Second} {
 			h.now = h.now.Add(wait)
-			h.sync("0.0/16=8", req, "0.77 1.1")
+			h.sync("0.0/16=8", req, "0.77[customer:acme] 1.1")
 			h.wantOrigin("0.77", 7)
 		}
 		h.now = h.now.Add(time.Second)

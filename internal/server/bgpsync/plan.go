@@ -170,6 +170,9 @@ func (p *plan) weigh() error {
 	return nil
 }
 
+// borrowed is the Tried of a target that somebody else chose. No other is tried beside it, and it goes when they cease to want it.
+const borrowed = len(hosts)
+
 // candidate is a prefix with what ranks it under the cap.
 type candidate struct {
 	entry
@@ -192,8 +195,18 @@ func (p *plan) choose() {
 			continue
 		}
 		former, tracked := p.formerOf(prefix)
-		switch e := p.place(prefix, former); {
-		case byHand[prefix]:
+		if former.Tried == borrowed {
+			former = entry{Withdrawn: former.Withdrawn}
+		}
+		e, theirs := p.place(prefix, former), byHand[prefix]
+		// A customer's rules go by its label, so the address that somebody else has chosen becomes the sync's target too.
+		shared := theirs.Answers() && p.customers[origin] != "" && p.usable(prefix, theirs)
+		if shared {
+			e = entry{Prefix: prefix, Target: theirs, Tried: borrowed, Withdrawn: e.Withdrawn}
+		}
+		switch leftOut := theirs.Answers() && !shared; {
+		case e.Withdrawn != 0 && (leftOut || !e.Target.Answers()): // it is not in the table, and counts only as removed
+		case leftOut:
 			p.summary.ByHand++
 		case !e.Target.Answers():
 			p.summary.NoAddress++
@@ -216,7 +229,8 @@ func (p *plan) choose() {
 		slices.SortFunc(all, func(a, b candidate) int {
 			return cmp.Or(a.rank-b.rank, cmp.Compare(b.weight, a.weight), a.nth-b.nth, a.Target.Compare(b.Target))
 		})
-		all, p.summary.OverCap = all[:p.next.Cap], uint32(len(all)-p.next.Cap)
+		over := slices.DeleteFunc(all[p.next.Cap:], func(c candidate) bool { return c.Withdrawn != 0 })
+		all, p.summary.OverCap = all[:p.next.Cap], uint32(len(over))
 	}
 	p.next.Entries = slices.Grow(p.next.Entries, len(all))
 	for _, c := range all {

@@ -236,3 +236,30 @@ func TestAPrefixIsLeftOutWhileEveryVantagePointHasAnAddressOfItByName(t *testing
 	name("lon", true)
 	h.sync(table, nil, "5.1")
 }
+
+func TestAnAddressAddedByHandGetsItsCustomersLabel(t *testing.T) {
+	h := newHost(t)
+	const table = "0.0/24=7 1.0/24=1"
+	h.sync(table, nil, "0.1[customer:acme] 1.1")
+	h.cat.Do(&catalog.Entry{Wants: true, Listing: &catalog.Listing{Add: []target.Row{target.BareRow(addr("0.77")), target.BareRow(addr("1.77"))}}})
+	h.replies[addr("0.77")] = query.Ignores
+	for range 2 {
+		h.sync(table, nil, "0.77[customer:acme] 1.77")
+	}
+	h.sync("0.0/24=2 1.0/24=1", nil, "0.77 1.77")
+	h.sync(table, nil, "0.77[customer:acme] 1.77")
+	h.cat.Do(&catalog.Entry{Wants: true, Listing: &catalog.Listing{Remove: []target.Row{target.BareRow(addr("0.77"))}}})
+	h.sync(table, nil, "0.1[customer:acme] 1.77")
+}
+
+func TestASummaryCountsEachPrefixOfTheTableOnce(t *testing.T) {
+	h := newHost(t)
+	h.sync("0.0/24=1 1.0/24=1", nil, "0.1 1.1")
+	h.cat.Do(&catalog.Entry{Wants: true, Listing: &catalog.Listing{Add: []target.Row{target.BareRow(addr("1.77"))}}})
+	table := &asn.Table{}
+	table.Add(netip.MustParsePrefix("198.19.0.0/24"), 1)
+	s, err := Run(t.Context(), h, table, &api.SyncDestinationsRequest{AllowShrink: true})
+	if err != nil || s.GetTracked()-s.GetWithdrawn()+s.GetByHand() != s.GetInTable() || s.GetRemoved() != 1 {
+		t.Errorf("got %v and %v", s, err)
+	}
+}

@@ -72,17 +72,18 @@ func TestASyncReadsRoutesAsTheirSessionWritesThem(t *testing.T) {
 		messages []string
 		want     string
 	}{
-		"ids only offered":        {[]string{peerUp(receive, receive), pair}, "[" + p + ":0 198.18.2.0/24:0]"},
-		"ids for another family":  {[]string{peerUp(both, both), six("3fff:410:3fff::/48")}, "[3fff:410:3fff::/48:0]"},
-		"ids in doubt":            {[]string{peerUp(both, both), pair}, "both with path ids and without"},
-		"ids agreed and not sent": {[]string{peerUp(both, both), send(peer, "198.18.3.0/25", ""), one}, "[" + p + ":0 198.18.3.0/25:0]"},
-		"instances numbered zero": {[]string{one, send(vrf, "198.18.2.0/24", ""), send(instance, "198.18.3.0/24", "")}, "[" + p + ":0]"},
-		"an odd prefix":           {[]string{send(peer, "128.0.0.0/1 "+p, "")}, "[128.0.0.0/1:0 " + p + ":0]"},
-		"damage":                  {[]string{one[:len(one)-4] + "\xffxxx", one}, "could not be read"},
-		"two bytes and no flag":   {[]string{peerUp(0, 0), send(peer, p, "\x02\x02\x00\x09\x00\x07")}, p + ":7]"},
-		"AS4_PATH":                {[]string{peerUp(0, 0), send(peer, p, "\x02\x01\x5b\xa0", attribute(bgp.BGP_ATTR_TYPE_AS4_PATH, "\x02\x01\x00\x01\x00\x00"))}, p + ":65536]"},
-		"a broken path":           {[]string{send(peer, p, "\x02\x05\x00")}, p + ":23456]"},
-		"policy for one family":   {[]string{send(accepted, p, ""), pair, six("3fff::/20")}, "[" + p + ":0 3fff::/20:0]"},
+		"ids only offered":         {[]string{peerUp(receive, receive), pair}, "[" + p + ":0 198.18.2.0/24:0]"},
+		"ids for another family":   {[]string{peerUp(both, both), six("3fff:410:3fff::/48")}, "[3fff:410:3fff::/48:0]"},
+		"ids in doubt":             {[]string{peerUp(both, both), pair}, "both with path ids and without"},
+		"ids agreed and not sent":  {[]string{peerUp(both, both), send(peer, "198.18.3.0/25", ""), one}, "[" + p + ":0 198.18.3.0/25:0]"},
+		"instances numbered zero":  {[]string{one, send(vrf, "198.18.2.0/24", ""), send(instance, "198.18.3.0/24", "")}, "[" + p + ":0]"},
+		"an odd prefix":            {[]string{send(peer, "128.0.0.0/1 "+p, "")}, "[128.0.0.0/1:0 " + p + ":0]"},
+		"damage":                   {[]string{one[:len(one)-4] + "\xffxxx", one}, "could not be read"},
+		"two bytes and no flag":    {[]string{peerUp(0, 0), send(peer, p, "\x02\x02\x00\x09\x00\x07")}, p + ":7]"},
+		"AS4_PATH":                 {[]string{peerUp(0, 0), send(peer, p, "\x02\x01\x5b\xa0", attribute(bgp.BGP_ATTR_TYPE_AS4_PATH, "\x02\x01\x00\x01\x00\x00"))}, p + ":65536]"},
+		"a Loc-RIB's static route": {[]string{announce(bmp.BMPPeerHeader{PeerType: bmp.BMP_PEER_TYPE_LOCAL_RIB, PeerAddress: ip("0.0.0.0"), PeerBGPID: ip("192.0.2.1")}, p)}, p + ":23456]"},
+		"a broken path":            {[]string{send(peer, p, "\x02\x05\x00")}, p + ":23456]"},
+		"policy for one family":    {[]string{send(accepted, p, ""), pair, six("3fff::/20")}, "[" + p + ":0 3fff::/20:0]"},
 	} {
 		f := unplugged()
 		s := f.newSession(ip("192.0.2.1"))

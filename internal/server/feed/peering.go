@@ -110,7 +110,7 @@ func (p *peering) origin(h bmp.BMPPeerHeader, r routes) route.ASN {
 	locRIB := h.PeerType == bmp.BMP_PEER_TYPE_LOCAL_RIB
 	origin := asn.OriginOf(r.asPath, 4)
 	switch {
-	case !locRIB && r.asPath == nil:
+	case r.asPath == nil:
 		return asn.Unread
 	case !locRIB && h.Flags&bmp.BMP_PEER_FLAG_TWO_AS != 0, p.twoBytes && origin == asn.Unread: // FRR 8 leaves the flag clear
 		origin = asn.OriginOf(r.asPath, 2)
