@@ -90,6 +90,12 @@ components:
             $ref: '#/components/schemas/changewatch.v1.PathKey'
           title: examples
           description: The first 20. ListUnreturned gives them all.
+        presumed:
+          type:
+            - integer
+            - "null"
+          title: presumed
+          description: How many more it may have moved, which have had no trace since. They are taken to be back because other paths are.
       title: Aftermath
       additionalProperties: false
       description: Aftermath is the paths that are not known to be back since a window ended. They are counted again until all are.
@@ -1475,7 +1481,7 @@ components:
           $ref: '#/components/schemas/changewatch.v1.Route'
         checked_at:
           title: checked_at
-          description: When a probe on this path was last answered. If the reply differed from the route, staleness says so. Unset for a past time.
+          description: When a probe on this path was last answered, or a trace of it ended. If the reply differed from the route, staleness says so. Unset for a past time.
           $ref: '#/components/schemas/google.protobuf.Timestamp'
         current:
           type: boolean

@@ -734,7 +734,7 @@ type GetRouteResponse struct {
 	Destination  string                 `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
 	// The latest measured route. Unset if there is none.
 	Route *Route `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
-	// When a probe on this path was last answered. If the reply differed from the route, staleness says so. Unset for a past time.
+	// When a probe on this path was last answered, or a trace of it ended. If the reply differed from the route, staleness says so. Unset for a past time.
 	CheckedAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
 	// Either current is true, or staleness says why not.
 	Current   bool      `protobuf:"varint,6,opt,name=current,proto3" json:"current,omitempty"`

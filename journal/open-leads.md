@@ -58,7 +58,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - A removed destination leaves about 380 bytes.
 - While a server of 0.3.0 remains, a count can still be torn by an edit.
 - A row that went from an address to its prefix under 0.3.0 stays tracked when it leaves the list after the upgrade. It looks like one that was also added by hand.
-- A sync takes a route with no AS path for the operator's own. `fe80::1` on two routers costs a whole inventory, with a clear message.
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
 - `events` and `report` choose the target that stands in for an address by what is tracked now.
 - A failure that one prober alone sees [settles unseen](bugs/unwatched-day-settles-failure.md) if that prober is away for over two days while others probe. If it was mended meanwhile, the healthy route then pages as an event.
@@ -68,20 +67,15 @@ Faults that independent models saw while testing format 3, and that have neither
 Each was seen on real programs, but has no script that repeats it, or was not followed up.
 
 - A path that was first discovered during an event got the detour or loop as its old route, and home as its new one (2 records of 6). A reply from after a repair was the proof for a second event (4 of 6).
-- A dark trace's `checked_at` is its end, some 4 s after its last reply.
 - With a failover every 8 s, a black hole of 30 s made no event at a budget of 30 (6 runs of 6), and some true routes were still `suspected` 100 s later.
 - One handover to a standby took 26 s, while servers were paused.
 - When IPv6 went wholly silent and its targets had never answered, there was an event and no problem in `status` (once).
 - A summed alert once closed with 42 paths cut off, against a rule of 40. A large step and a sum of small ones at one router page separately.
 - A restore with 0.3.0 drops later pauses and lower budgets. A lone server that adds one of 0.3.0 and then crashes waits for it.
-- An address that is added by hand in a customer's synced prefix has no `customer` label. A sync's summary counts a prefix twice if it is both withdrawn and tracked by hand.
-- With dampening, FRR's MRT dump seems to hold withdrawn routes, which are then synced.
-- An inventory's `Local Interface`, `Site Code` and `slot` columns are passed over. The page takes a label's value that holds `=` for a key and a value, unless `*=` is put before it.
+- The page takes a label's value that holds `=` for a key and a value, unless `*=` is put before it.
 - An outage of 180 paths whose destinations never answer can open with all 450 paths reported (2 runs of 3). Its alert's count was right.
 - Two restarts of a prober, 3 s apart, hand its lease to a standby even if that cannot measure, which left 24 s unwatched (once).
-- Traces for a window's all-clear are a sample, and can miss a few moved paths among thousands.
 
-These two repeat every time.
+This one repeats every time.
 
-- If a prober restarts during a window without its IPv6 source address, the window says that every path is back, though those paths are unwatched.
 - When a site is cut off at its window's end, `window_ended` comes after about 50 s, where it took 20 before [traces were wanted](bugs/unwatched-window-all-clear.md).

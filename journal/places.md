@@ -38,3 +38,12 @@ A router that speaks of another link that the same paths left outweighs a guess 
 
 **Left.** With no router's word, a fault that is guessed to be on the window's link is covered. Its traces are those of the work itself, so paging for it would page for all work on such links.
 That was tried: a window covered no guess while another suspect link had been left by the same paths. On FRR, with syslog and BMP, draining the window's own core link by its metric then paged, which it otherwise does not. So it was not kept.
+
+## Every candidate, or a page
+
+That was taken up again, since a fault that hides behind a window is a missed page, and the page that replaces it can say just what is known: "At A or B. Planned work W is at A."
+A candidate is a suspect that three in four of the paths which left the guess left too. So a twin in the other direction or IP version is none, and nor is a suspect on the detour. The way back from settled work is exempt, since all its candidates are on the work's own detour.
+
+**Cost.** In the table above, 13 of 49 links were never sure. Without a router's word, work on up to that share now pages, where up to 5 did. That bound was not measured again.
+On FRR, with syslog and BMP, one run each: a peering that went down in its window was covered, and so was a core link that was drained by its metric. One that went down beside a window paged.
+A peering that was drained by preference, which no router logs, now pages in its own window, since the link after it carries the same paths. Naming the peer's AS too should spare that page.

@@ -15,8 +15,6 @@ var issues = map[string]show{
 	"rationed-refusal-changes":   goTest("internal/plan", "TestEveryPathBehindRationedRefusalsEndsAtTheirRouter"),
 	"relapse-after-settling":     goTest("internal/plan", "TestAFailureSoonAfterTheRepairOfASettledOneIsAnEvent"),
 	"one-cause-two-events":       goTest("internal/lab/eval", "Test(ALinkThatFailsSlowlyIsOneEvent|OneLinksFailureIsOneEventOnASmallBudget)"),
-	"work-pages-on-a-guess":      goTest("internal/alert/oncall", "TestWorkThatIsTakenForTheLinkBeforeItDoesNotPage"),
-	"fault-taken-for-work":       goTest("internal/alert/oncall", "TestAFaultThatIsTakenForTheWindowsLinkPages"),
 	"two-causes-one-event":       goTest("internal/plan", "TestTheSmallerOfTwoLinksThatFailTogetherIsSeenMended"),
 	"undone-by-another":          goTest("internal/plan", "TestAnOutageThatPathsGetRoundByAsManyHopsIsNotCalledMended"),
 	"seen-repair-called-unseen":  score(hole, "false_unseen", 0, 200000, 200002, 200006, 200008, 200011, 200018, 200021, 200023, 200026, 200028, 200032, 200036, 200029, 200049, 200056),

@@ -102,6 +102,8 @@ type Look struct {
 	Tracked map[string]uint32
 	// Upgrading says that the cluster is not yet at its second version, so no Posting may be given times.
 	Upgrading bool
+	// Mixed says that servers of the last release may still lead.
+	Mixed bool
 }
 
 // Sight is one event in a Look.
@@ -218,7 +220,7 @@ func (s *State) merge(cfg Config, now route.Time, a *Alert, into uint64) {
 
 func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	now, e, a := look.At, sight.Event, s.following(sight.Event.GetId())
-	s.tag(sight, now)
+	s.tag(sight, look)
 	rules := s.untold(now, sight, s.unexcused(now, sight))
 	var behind []string
 	if a == nil || a.Closed != 0 {

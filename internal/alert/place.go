@@ -40,6 +40,8 @@ type Site struct {
 	Shifts [][]Place
 	// Guessed are the places of the best guess, and Spoken those of the suspects that routers have spoken of.
 	Guessed, Spoken []Place
+	// Candidates are the places that traces cannot tell from the guess.
+	Candidates []Candidate
 	// Disputed says that a router has spoken of a link that the paths left, and that the guess is another.
 	Disputed bool
 	// Stretches are what paths left, if the guess is on none of it.
@@ -50,6 +52,12 @@ type Site struct {
 	VantagePoints []string
 	// Scopes are by the name of the window.
 	Scopes map[string]Scope
+}
+
+// Candidate is a suspect that paths left: the link into it, and the routers at both ends.
+type Candidate struct {
+	Hop    route.Addr
+	Places []Place
 }
 
 // Stretch is links in a row, of which any may be at fault.
@@ -63,12 +71,18 @@ func (s Stretch) wholly(own func(Place) bool) bool {
 type Scope struct {
 	// Private says that one has a private address. The window's vantage points then tell only whose address that is.
 	Private bool
-	// Ports holds the names of those that it gives by address, since a port may have others, as in IPv6.
+	// Ports holds the names of its ports as the inventory spells them. One that it gives by address may have others, as in IPv6.
 	Ports map[string]bool
 }
 
 // explains reports whether a fault is at the window's place.
 func (w *Window) explains(site Site) bool {
+	explained, _ := w.weigh(site)
+	return explained
+}
+
+// weigh is explains. If a guess leaves that open, it also returns the candidates that are at the window's place.
+func (w *Window) weigh(site Site) (explained bool, near []route.Addr) {
 	plan := w.Plan.Is
 	scope := site.Scopes[plan.GetName()]
 	unnamed := func(vp string) bool { return !slices.Contains(plan.GetVantagePoints(), vp) }
@@ -82,13 +96,20 @@ func (w *Window) explains(site Site) bool {
 		return (!p.Detour || w.Settled) && area.Has(p)
 	}
 	spoken := slices.ContainsFunc(site.Spoken, own)
+	for _, c := range site.Candidates {
+		if slices.ContainsFunc(c.Places, own) {
+			near = append(near, c.Hop)
+		}
+	}
+	// On the way back from work that has settled, paths leave its detour, and every candidate is there.
+	back := slices.ContainsFunc(slices.Concat(site.Shifts...), func(p Place) bool { return p.Detour && own(p) })
 	switch {
 	case within && !scope.Private:
-		return true
-	case site.Disputed && !spoken:
-		return false
+		return true, nil
+	case !spoken && (site.Disputed || len(near) < len(site.Candidates) && !back):
+		return false, near
 	case slices.ContainsFunc(site.Places, own):
-		return true
+		return true, nil
 	}
 	backed := spoken || slices.ContainsFunc(site.Guessed, own) || slices.ContainsFunc(site.Stretches, func(s Stretch) bool { return s.wholly(own) })
 	shifted := 0
@@ -101,7 +122,7 @@ func (w *Window) explains(site Site) bool {
 	if site.AtRouter {
 		percent = 95
 	}
-	return shifted > 0 && 100*shifted >= percent*len(site.Shifts)
+	return shifted > 0 && 100*shifted >= percent*len(site.Shifts), near
 }
 
 func (p Place) among(hops []string, scope Scope) bool {

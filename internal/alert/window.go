@@ -26,6 +26,8 @@ const (
 	// longestWindow keeps a slip of the hand from silencing alerts for good.
 	longestWindow = 31 * 24 * time.Hour
 	mostWindows   = 1000
+	// mostNear bounds the events of which a window remembers that it may be their cause.
+	mostNear = 64
 	// alarmFor bounds the alert about paths that are not back, since the work may have been meant to move them.
 	alarmFor = 15 * time.Minute
 	// CountWithin bounds the wait for a window's first count, which tells whether its last event is the way back.
@@ -47,6 +49,8 @@ type Window struct {
 	Hearing Hearing    `cbor:"4,keyasint,omitempty"`
 	// Settled says that the routes of one of its events have come to count as normal.
 	Settled bool `cbor:"5,keyasint,omitempty"`
+	// Near has, for some events that it does not cover, the suspects that are at its place. It begins at cluster version 3.
+	Near map[uint64][]route.Addr `cbor:"6,keyasint,omitempty"`
 }
 
 func (w *Window) start() route.Time { return wire.Time(w.Plan.Is.GetStart()) }
@@ -175,15 +179,22 @@ func (s *State) unexcused(now route.Time, sight *Sight) []string {
 
 // tag notes the event in the windows that cover it.
 // An event that turns out to reach further than planned leaves its window, and so can raise an alert after all.
-func (s *State) tag(sight *Sight, now route.Time) {
-	e := sight.Event
+func (s *State) tag(sight *Sight, look *Look) {
+	e, now := sight.Event, look.At
 	for _, w := range s.Windows {
 		if w.Sealed || !w.spans(wire.Time(e.GetBeganAt())) {
 			continue
 		}
 		plan := w.Plan.Is
 		i, tagged := slices.BinarySearch(plan.GetEventIds(), e.GetId())
-		if covers := w.explains(sight.Site); covers && !tagged {
+		covers, near := w.weigh(sight.Site)
+		if delete(w.Near, e.GetId()); !covers && len(near) > 0 && len(w.Near) < mostNear && !look.Mixed {
+			if w.Near == nil {
+				w.Near = map[uint64][]route.Addr{}
+			}
+			w.Near[e.GetId()] = near
+		}
+		if covers && !tagged {
 			plan.EventIds = slices.Insert(plan.EventIds, i, e.GetId())
 		} else if !covers && tagged && e.GetTally().GetReported() > 0 {
 			plan.EventIds = slices.Delete(plan.EventIds, i, i+1)
@@ -192,10 +203,11 @@ func (s *State) tag(sight *Sight, now route.Time) {
 	}
 }
 
-// NeedsShifts reports whether the hops that an event's paths left or took could bring it into a further window.
+// NeedsShifts reports whether the hops that an event's paths left or took could bring it into a further window, or a guess out of one.
 func (s *State) NeedsShifts(sight *Sight) bool {
 	return slices.ContainsFunc(s.Windows, func(w *Window) bool {
-		return !w.Sealed && w.spans(wire.Time(sight.Event.GetBeganAt())) && len(w.Plan.Is.GetHops())+len(w.Plan.Is.GetAsns()) > 0 && !w.explains(sight.Site)
+		return !w.Sealed && w.spans(wire.Time(sight.Event.GetBeganAt())) && len(w.Plan.Is.GetHops())+len(w.Plan.Is.GetAsns()) > 0 &&
+			(!sight.Event.GetCause().GetSure() || !w.explains(sight.Site))
 	})
 }
 
@@ -208,12 +220,28 @@ func (s *State) Message(a *Alert) *api.Alert {
 	for _, w := range s.Windows {
 		if w.spans(wire.Time(e.GetBeganAt())) && !w.has(e) && len(names) < most {
 			names = append(names, show.Text(w.Plan.Is.GetName()))
+			m.Details += w.doubt(e)
 		}
 	}
 	if len(names) > 0 {
 		m.Details += "\nPlanned work that is not known to explain it: " + strings.Join(names, ", ")
 	}
 	return m
+}
+
+// doubt returns a line that sets the window's place among an event's suspects, or "".
+func (w *Window) doubt(e *api.Event) string {
+	var all, own []string
+	for _, s := range e.GetSuspects() {
+		name := show.Suspects(&api.Event{Suspects: []*api.Suspect{s}})
+		if all = append(all, name); slices.Contains(wire.Addrs(w.Near[e.GetId()]), s.GetAddress()) {
+			own = append(own, name)
+		}
+	}
+	if len(own) == 0 || e.GetCause().GetSure() {
+		return ""
+	}
+	return fmt.Sprintf("\nAt %s. Planned work %s is at %s.", strings.Join(all, " or "), show.Text(w.Plan.Is.GetName()), strings.Join(own, " and "))
 }
 
 func (s *State) ageWindows(cfg Config, look *Look) {

@@ -23,3 +23,12 @@ On the running programs, with 50 paths left away, the excluded and the dead prob
 **Cost.** From 32 to 256 traces for each place and vantage point that missed a window's end. A standing exclusion adds a count for each vantage point and place to a window's reckoning. No probe's or result's path is touched.
 
 **What is left.** Traces are a sample: a few moved paths among thousands can be missed until their turn in the watch. A path that was excluded all along can move alone, while others that cross the same hop stay.
+
+## Two more, and what a sample may claim
+
+**A lapse in a window's first seconds.** A prober that restarted without its IPv6 source gave an all-clear. Of some twenty stories on the real programs, only the three with a restart in the window's first 5 s and another path to vouch gave one. A lapse is dated back by the time that a prober may take to notice it, so it seemed to be from before the window, and others vouched for it.
+It must now be dated over 5 s before the start. The first guess was wrong: that the version's blindness was not recorded at all.
+
+**Witnesses of another kind.** In the same stories, 300 IPv6 paths were left away and unwatched, and one count was 274. By reading, traces of the IPv4 paths spoke for the untraced ones of the same vantage point. Paths that went unwatched together now need witnesses of their own.
+
+**The sample.** Waiting for each path's own check would take hours at full size, and fire `PathsNotBack` after every window in which a prober blinked. So the sample stays, and the answer says how many paths it presumes to be back.

@@ -58,6 +58,8 @@ type Host interface {
 
 	// Upgrading reports whether the cluster has yet to reach its second version.
 	Upgrading() bool
+	// Mixed reports whether servers of the last release may still lead.
+	Mixed() bool
 	LeadsCatalog() bool
 	// ReadCatalog reads the catalog once it is up to date, and returns when that was.
 	ReadCatalog(context.Context, func(*catalog.State)) (route.Time, error)

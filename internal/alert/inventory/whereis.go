@@ -161,6 +161,11 @@ func (inv Table) Scope(hops []string) alert.Scope {
 		prefix, err := wire.ParsePrefix(hop)
 		if err != nil {
 			scope.Private = scope.Private || slices.ContainsFunc(inv.Own(hop), route.Addr.Local)
+			for _, port := range inv.Ports { // the name may be in another maker's spelling
+				if port.Called(hop) && !port.RouterOnly().Called(hop) {
+					scope.Ports[port.String()] = true
+				}
+			}
 			continue
 		}
 		scope.Private = scope.Private || AllLocal(prefix)

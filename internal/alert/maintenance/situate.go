@@ -33,10 +33,12 @@ type Movement struct {
 	shifts []digest.Shift
 	// taken has the hops that none left. forks are the last that paths kept.
 	left, taken, forks map[route.Addr]bool
+	// before has the hop that came before each on the old routes.
+	before map[route.Addr]route.Addr
 }
 
 func MovementOf(sample digest.Sample, paths []*api.Path) Movement {
-	m := Movement{left: map[route.Addr]bool{}, taken: map[route.Addr]bool{}, forks: map[route.Addr]bool{}}
+	m := Movement{left: map[route.Addr]bool{}, taken: map[route.Addr]bool{}, forks: map[route.Addr]bool{}, before: map[route.Addr]route.Addr{}}
 	m.shifts, _ = sample.Shifts()
 	for _, shift := range m.shifts {
 		for _, hop := range shift.Left {
@@ -54,6 +56,9 @@ func MovementOf(sample digest.Sample, paths []*api.Path) Movement {
 			}
 		}
 		m.forks[fork] = true
+		for i := 1; i < len(was); i++ {
+			m.before[was[i]] = cmp.Or(m.before[was[i]], was[i-1])
+		}
 	}
 	return m
 }
@@ -103,7 +108,7 @@ func AddCause(t inventory.Territory, site *alert.Site, e *api.Event, m Movement)
 func AddShifts(t inventory.Territory, site *alert.Site, e *api.Event, m Movement) {
 	c := e.GetCause()
 	pinned, guess, missed := c.GetSure() && inventory.HasPort(c), LastEnd(c), m.misses(c)
-	site.Guessed = t.PlacesOf(c)
+	site.Guessed, site.Candidates = t.PlacesOf(c), m.candidates(t, e)
 	for _, shift := range m.shifts {
 		if missed {
 			site.Stretches = append(site.Stretches, stretch(t, shift.Left, e.GetSuspects()))
@@ -126,6 +131,30 @@ func AddShifts(t inventory.Territory, site *alert.Site, e *api.Event, m Movement
 		}
 		site.Shifts = append(site.Shifts, places)
 	}
+}
+
+// candidates returns the suspects that explain as much as a guess does: most of the paths that left the guess left them too.
+// If the guess is on no hop that paths left, most of those of its IP version must have.
+func (m Movement) candidates(t inventory.Territory, e *api.Event) (all []alert.Candidate) {
+	c, guess := e.GetCause(), LastEnd(e.GetCause())
+	if c.GetSure() || !guess.Answers() || c.GetKind() == api.CauseKind_CAUSE_KIND_ORIGIN {
+		return nil
+	}
+	theirs := slices.DeleteFunc(slices.Clone(m.shifts), func(s digest.Shift) bool {
+		return len(s.Left) == 0 || m.left[guess] && !slices.Contains(s.Left, guess) || s.Left[0].IP().Is4() != guess.IP().Is4()
+	})
+	for _, suspect := range e.GetSuspects() {
+		hop, left := inventory.AddrOf(suspect), 0
+		for _, s := range theirs {
+			if slices.Contains(s.Left, hop) {
+				left++
+			}
+		}
+		if left > 0 && 4*left >= 3*len(theirs) {
+			all = append(all, alert.Candidate{Hop: hop, Places: append(t.LinkInto(route.Silent, hop), t.RouterAt(m.before[hop]))})
+		}
+	}
+	return all
 }
 
 // stretch returns the links into those of some hops that are suspects, or into all if the suspects clear none.

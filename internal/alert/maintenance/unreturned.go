@@ -73,6 +73,8 @@ type work struct {
 	unseen map[string][]*unseen
 	// brief leaves out all but a few of each one's unseen paths.
 	brief bool
+	// presumed, if set, counts the paths of its events that are taken to be back without a trace.
+	presumed *uint32
 }
 
 // eachUnreturned visits the paths that a window's work moved, or may have, and that are not known to be back, from a place on.
@@ -140,6 +142,10 @@ func (d *Keeper) lasting(ctx context.Context, w work) (map[string][]*api.Event, 
 // Those are dated after the window, and page like any other, but may well be its work.
 func (d *Keeper) addLate(ctx context.Context, w work, byVP map[string][]*api.Event) error {
 	for vp, its := range w.unseen {
+		// What it has found since counts, whoever vouches.
+		if its = slices.DeleteFunc(slices.Clone(its), func(u *unseen) bool { return u.lasting && u.paths == 0 }); len(its) == 0 {
+			continue
+		}
 		u := slices.MaxFunc(its, func(a, b *unseen) int { return cmp.Compare(a.until, b.until) })
 		filter := &api.PathFilter{VantagePoint: vp}
 		events, err := d.AllEvents(ctx, &api.ListEventsRequest{Since: w.GetEnd(), Until: wire.Stamp(max(u.until, wire.Time(w.GetEnd())+1)), Filter: filter, MinPaths: 1, NoBackground: true})
@@ -167,7 +173,7 @@ func allRounds(events []*api.Event) (rounds []*api.Event) {
 
 // moved returns a vantage point's paths by destination, each with the old route of its first event and the new of its last.
 func (d *Keeper) moved(ctx context.Context, w work, vp string, events []*api.Event) (map[string]*api.Path, error) {
-	paths := map[string]*api.Path{}
+	paths, presumed := map[string]*api.Path{}, map[string]bool{}
 	for _, e := range events {
 		req := &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Filter: &api.PathFilter{VantagePoint: vp}, Routes: true}
 		if w.precedes(e) {
@@ -177,10 +183,10 @@ func (d *Keeper) moved(ctx context.Context, w work, vp string, events []*api.Eve
 		err := d.EachPath(ctx, req, func(p *api.Path) { its = append(its, p) })
 		if err == nil && recovery.UndoneAt(e) != 0 {
 			var found map[*api.Path]recovery.Whereabouts
-			found, err = recovery.AfterEvent(ctx, d.Client, e, its)
+			found, err = d.afterWork(ctx, e, req, its, w.unseen[vp])
 			its = slices.DeleteFunc(its, func(p *api.Path) bool {
 				where, compared := found[p]
-				if where == recovery.Unprobed {
+				if presumed[p.GetDestination()] = where == recovery.Presumed; where == recovery.Unprobed {
 					p.Current = new(false)
 				}
 				return where.IsBack() || !compared
@@ -196,7 +202,39 @@ func (d *Keeper) moved(ctx context.Context, w work, vp string, events []*api.Eve
 			paths[p.GetDestination()] = p
 		}
 	}
+	for dest, is := range presumed {
+		if is && paths[dest] == nil && w.presumed != nil {
+			*w.presumed++
+		}
+	}
 	return paths, nil
+}
+
+// afterWork finds which of the paths that a request lists are back from an event.
+// Those that went unwatched together are judged apart, since traces of the others say nothing of them.
+func (d *Keeper) afterWork(ctx context.Context, e *api.Event, req *api.ListPathsRequest, paths []*api.Path, lapses []*unseen) (map[*api.Path]recovery.Whereabouts, error) {
+	lapseOf := map[string]int{}
+	for i, u := range lapses {
+		if u.whole() {
+			continue
+		}
+		theirs := &api.ListPathsRequest{EventId: req.GetEventId(), Round: req.GetRound(), States: req.GetStates(), Filter: req.GetFilter()}
+		if err := host.EachListed(ctx, d.among(u.own, nil).ListPaths, theirs, func(p *api.Path) { lapseOf[p.GetDestination()] = 1 + i }); err != nil {
+			return nil, err
+		}
+	}
+	groups, found := make([][]*api.Path, 1+len(lapses)), map[*api.Path]recovery.Whereabouts{}
+	for _, p := range paths {
+		groups[lapseOf[p.GetDestination()]] = append(groups[lapseOf[p.GetDestination()]], p)
+	}
+	for _, group := range groups {
+		theirs, err := recovery.AfterEvent(ctx, d.Client, e, group)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(found, theirs)
+	}
+	return found, nil
 }
 
 // unreturnedOfEvent sifts an event's paths.

@@ -14,6 +14,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert/inventory"
 	"changewatch.dev/changewatch/internal/alert/recovery"
 	"changewatch.dev/changewatch/internal/alert/summons"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -45,6 +46,8 @@ type unseen struct {
 	sample []*api.Path
 	// untraced are those of it that a trace is wanted of, and needed as many of them as it takes.
 	untraced, needed []*api.Path
+	// presumed counts those that are taken to be back without a trace, once paths is zero.
+	presumed uint32
 	// tracked says that some of it has not been removed since.
 	tracked bool
 }
@@ -70,7 +73,7 @@ func (d *Keeper) unseenOf(ctx context.Context, w *api.Window) (map[string][]*uns
 	if err != nil || end <= start {
 		return nil, err
 	}
-	lapses, err := d.Host.Lapses(ctx, nil, start-1)
+	lapses, err := d.Host.Lapses(ctx, nil, surelyBefore(start)-1)
 	if err != nil {
 		return nil, err
 	}
@@ -80,9 +83,9 @@ func (d *Keeper) unseenOf(ctx context.Context, w *api.Window) (map[string][]*uns
 		if !concerned {
 			continue
 		}
-		its = slices.DeleteFunc(slices.Clone(its), func(l watched.Lapse) bool { return l.Own && d.Host.Upgrading() })
+		its = slices.DeleteFunc(slices.Clone(its), func(l watched.Lapse) bool { return l.To < start || l.Own && d.Host.Upgrading() })
 		for _, u := range unseenAt(its, start, end, now) {
-			u.vp, u.through, u.early, u.lasting = string(vp), through, u.since < start, u.resumed >= now
+			u.vp, u.through, u.early, u.lasting = string(vp), through, u.since < surelyBefore(start), u.resumed >= now
 			u.since, u.until, all = max(u.since, start), u.resumed.Add(CatchUp), append(all, u)
 		}
 	}
@@ -94,16 +97,18 @@ func (d *Keeper) unseenOf(ctx context.Context, w *api.Window) (map[string][]*uns
 		if err := d.examine(ctx, u, worksites(inv, w, u.vp), start, now); err != nil {
 			return nil, err
 		}
-		if u.paths > 0 || !u.lasting { // what it has found since counts, whoever vouches
-			byVP[u.vp] = append(byVP[u.vp], u)
-		}
+		byVP[u.vp] = append(byVP[u.vp], u)
 	}
 	return byVP, nil
 }
 
+// surelyBefore returns the time before which a lapse must be dated to have begun before a window.
+// Lapses are dated back by as long as a prober may take to notice them.
+func surelyBefore(start route.Time) route.Time { return start.Add(-probe.NoticeWithin) }
+
 // unseenAt groups a vantage point's paths by the lapses that they had not caught up with at a window's end.
 func unseenAt(lapses []watched.Lapse, start, end, now route.Time) (all []*unseen) {
-	span, whole := watched.Own{From: max(end.Add(-CatchUp), start-1), To: end, Start: start}, &unseen{}
+	span, whole := watched.Own{From: max(end.Add(-CatchUp), start-1), To: end, Start: surelyBefore(start)}, &unseen{}
 	for _, l := range lapses {
 		like, overlaps := span.Of(l.From, l.To, now)
 		i := slices.IndexFunc(all, func(u *unseen) bool { return *u.own == like })
@@ -130,10 +135,12 @@ func unseenAt(lapses []watched.Lapse, start, end, now route.Time) (all []*unseen
 
 // examine finds how many of the paths crossed the work, and what traces have shown of a sample of each site's since they are watched again.
 func (d *Keeper) examine(ctx context.Context, u *unseen, sites []worksite, start, now route.Time) error {
-	if u.vouched {
-		return nil
-	}
 	paths, req := d.among(u.own, nil), u.request()
+	if u.vouched {
+		presumed, err := count(ctx, paths, req)
+		u.presumed = presumed
+		return err
+	}
 	left, err := count(ctx, paths, &api.ListPathsRequest{Filter: req.GetFilter()})
 	if left == 0 { // so none will ever be traced
 		return err
@@ -164,6 +171,7 @@ func (d *Keeper) examine(ctx context.Context, u *unseen, sites []worksite, start
 			p.Current, moved = new(true), append(moved, p)
 		}
 	}
+	u.presumed = u.paths - min(u.paths, uint32(len(u.sample)-len(u.untraced)))
 	u.paths, u.sample, u.untraced = 0, moved, nil
 	return nil
 }
@@ -284,6 +292,16 @@ func (d *Keeper) addUnseen(ctx context.Context, u *unseen, brief bool, paths map
 	req := u.request()
 	req.Routes = true
 	return host.EachListed(ctx, d.among(u.own, nil).ListPaths, req, func(p *api.Path) { add(inDoubt(p)) })
+}
+
+// presumedUnseen counts the unwatched paths for which others have spoken.
+func (w work) presumedUnseen() (paths uint32) {
+	for _, its := range w.unseen {
+		for _, u := range its {
+			paths += u.presumed
+		}
+	}
+	return paths
 }
 
 // inDoubt counts a vantage point's paths that wait to be watched again, or for enough of them to be traced.

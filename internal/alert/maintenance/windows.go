@@ -127,7 +127,7 @@ func (r *Keeper) Step(ctx context.Context) error {
 				r.Summons.Call(fmt.Sprint("window ", name, " unseen ", i), wanted, summons.Most)
 			}
 		}
-		aftermath, awaited, err := r.aftermath(ctx, work{w.Plan.Is, missed, true}, func(unprobed []*api.Path) {
+		aftermath, awaited, err := r.aftermath(ctx, work{Window: w.Plan.Is, unseen: missed, brief: true}, func(unprobed []*api.Path) {
 			if _, ends := w.Alarm(); first || now < ends {
 				r.Summons.Call("window "+name, unprobed, summons.Most)
 			}
@@ -166,6 +166,7 @@ func (d *Keeper) aftermath(ctx context.Context, w work, summon func([]*api.Path)
 		}
 	}
 	defer flush("")
+	w.presumed = new(w.presumedUnseen())
 	err := d.eachUnreturned(ctx, w, host.Place{}, func(p *api.Path) bool {
 		if flush(p.GetVantagePoint()); p.Current != nil && !p.GetCurrent() {
 			unprobed = append(unprobed, p)
@@ -183,6 +184,9 @@ func (d *Keeper) aftermath(ctx context.Context, w work, summon func([]*api.Path)
 	}
 	for _, paths := range waiting {
 		awaited += paths
+	}
+	if *w.presumed > 0 && !d.Host.Mixed() {
+		out.Presumed = w.presumed
 	}
 	return out, awaited, err
 }

@@ -63,6 +63,8 @@ func (s *scene) Silent(context.Context) []int { return s.silent }
 
 func (s *scene) Upgrading() bool { return s.upgrading }
 
+func (s *scene) Mixed() bool { return s.upgrading }
+
 func (s *scene) Probing(context.Context) (vps []*api.VantagePoint, _ error) {
 	for _, vp := range s.probing {
 		if !slices.Contains(s.omitted, int(vp.GetShard())) {

@@ -141,14 +141,19 @@ func TestAWindowOnAHealthyPortDoesNotCoverAGuess(t *testing.T) {
 	}
 }
 
-func TestOfTwoLinksInARowAWindowCoversTheGuessOrTheOneThatItsRouterSpokeOf(t *testing.T) {
+func TestOfTwoLinksInARowAWindowCoversBothOrTheOneThatItsRouterSpokeOf(t *testing.T) {
 	for _, c := range []struct{ window, guess, spokenOf, want string }{
-		{"10", "10", "", ""}, {"14", "14", "", ""}, {"14", "10", "", "opened"}, {"10", "14", "", "opened"},
+		{"10", "10", "", "opened"}, {"14", "14", "", "opened"}, {"14", "10", "", "opened"}, {"10", "14", "", "opened"},
+		{"10 14", "10", "", ""}, {"10 14", "14", "", ""}, {"10", "10", "9", ""}, {"14", "14", "14", ""},
 		{"14", "10", "14", ""}, {"10", "14", "9", ""}, {"14", "10", "9", "opened"},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			s := newBorder(t)
-			if err := s.plan(&api.Window{Hops: []string{"192.0.2." + c.window + "/30"}}); err != nil {
+			var links []string
+			for host := range strings.FieldsSeq(c.window) {
+				links = append(links, "192.0.2."+host+"/30")
+			}
+			if err := s.plan(&api.Window{Hops: links}); err != nil {
 				t.Fatal(err)
 			}
 			s.blame("6", "10")
@@ -160,6 +165,49 @@ func TestOfTwoLinksInARowAWindowCoversTheGuessOrTheOneThatItsRouterSpokeOf(t *te
 	}
 }
 
+// The link into 14 has failed. Traces show the same as for work on the window's own link.
+func TestAFaultThatIsTakenForTheWindowsLinkPages(t *testing.T) {
+	s := newBorder(t)
+	if err := s.plan(&api.Window{Hops: []string{"br:peer"}}); err != nil {
+		t.Fatal(err)
+	}
+	s.blame("10", "14")
+	s.locate("LINK r6 p10", false, "10", "14")
+	s.run(20 * time.Second)
+	s.expect("opened")
+}
+
+func TestAPageThatMayBeForWorkSaysWhichSuspectHasIt(t *testing.T) {
+	for hop, want := range map[string]string{"192.0.2.14": "192.0.2.14.", "br:peer": "192.0.2.10.", "br:spare": ""} {
+		s := newBorder(t)
+		if err := s.plan(&api.Window{Hops: []string{hop}}); err != nil {
+			t.Fatal(err)
+		}
+		s.blame("10", "14")
+		s.locate("LINK r6 p10", false, "10", "14")
+		s.run(20 * time.Second)
+		details := s.expect("opened")[0].GetAlert().GetDetails()
+		_, rest, _ := strings.Cut(details, "\nAt 192.0.2.10 or 192.0.2.14. Planned work work is at ")
+		if got, _, _ := strings.Cut(rest, "\n"); got != want {
+			t.Errorf("with work on %s the alert reads %s", hop, details)
+		}
+	}
+}
+
+func TestAWindowKnowsAPortInAnotherSpelling(t *testing.T) {
+	for hop, want := range map[string]string{"br:Bundle-Ether7": "", "br:Bundle-Ether8": "opened"} {
+		s := newScene(t, alert.Rule{Name: "any", MinPaths: 1})
+		ports := []*api.Interface{{Address: "192.0.2.9", Router: "br", Name: "BE7.100"}, {Address: "192.0.2.21", Router: "br", Name: "BE8"}}
+		_, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports})
+		if err := errors.Join(err, s.plan(&api.Window{Hops: []string{hop}})); err != nil {
+			t.Fatal(err)
+		}
+		s.blame("6", "10")
+		s.run(20 * time.Second)
+		s.expect(want)
+	}
+}
+
 // Paths leave a-b-c-d for a-e-d. The guess is a-b or, since the detour is shorter, a-e.
 func TestAWindowHidesNoFaultFurtherAlongTheStretchThatPathsLeft(t *testing.T) {
 	const all = "34 38 6 10 14"
@@ -167,8 +215,9 @@ func TestAWindowHidesNoFaultFurtherAlongTheStretchThatPathsLeft(t *testing.T) {
 		{"a:b", "34", all, "9", "opened"}, {"a:b", "34", all, "13", "opened"}, {"a:b", "34", all, "", "opened"},
 		{"a:b", "34", "34", "", "opened"}, {"a:e", "34", all, "", "opened"}, {"a:b", "6", all, "9", "opened"}, {"a", "6", all, "13", "opened"},
 		{"a:b", "34", "34 38 6 2 50", "", "opened"},
-		{"a:b", "34", all, "5", ""}, {"b:c", "34", all, "9", ""}, {"a:b", "34", "34 6", "", ""}, {"b c", "34", all, "", ""}, {"a", "34", all, "", ""},
-		{"a:b", "6", all, "", ""}, {"a:b", "6", all, "5 9", ""}, {"a:b", "6", all, "33", ""}, {"b", "6", all, "9", ""},
+		{"a:b", "34", all, "5", ""}, {"b:c", "34", all, "9", ""}, {"a:b", "34", "34 6", "", ""}, {"b c", "34", all, "", ""}, {"a", "34", "34 6", "", ""},
+		{"a", "34", all, "", "opened"}, {"a:b", "6", all, "", "opened"}, {"a:b", "6", all, "33", "opened"},
+		{"a:b", "6", "6 34 38", "", ""}, {"b c", "6", all, "33", ""}, {"a:b", "6", all, "5 9", ""}, {"b", "6", all, "9", ""},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			s := newScene(t, alert.Rule{Name: "any", MinPaths: 1})

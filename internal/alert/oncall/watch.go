@@ -145,7 +145,7 @@ func (w *watcher) step(ctx context.Context) error {
 		return err
 	}
 	w.heed(silent)
-	look := &alert.Look{At: now, Merged: map[uint64]uint64{}, Silent: silent, Tracked: map[string]uint32{}, Upgrading: w.Host.Upgrading()}
+	look := &alert.Look{At: now, Merged: map[uint64]uint64{}, Silent: silent, Tracked: map[string]uint32{}, Upgrading: w.Host.Upgrading(), Mixed: w.Host.Mixed()}
 	w.noteLapses(look)
 	l := &looking{
 		Desk: w.reading, known: w.asked, asked: map[question]answer{}, ctx: ctx, cfg: w.setup.Load(), state: state,

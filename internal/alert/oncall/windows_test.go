@@ -186,3 +186,23 @@ func TestAWindowThatNobodyWatchedGivesNoAllClear(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAllClearFromASampleSaysHowManyPathsItPresumes(t *testing.T) {
+	s := newScene(t)
+	s.move("ams", 100, s.way(2, 4, 99), s.way(2, 4, 99))
+	s.event = nil
+	if err := s.plan(&api.Window{Hops: []string{"192.0.2.4"}}); err != nil {
+		t.Fatal(err)
+	}
+	s.skip(time.Hour)
+	s.lapses = map[route.VP][]watched.Lapse{"ams": {{From: s.now.Add(-time.Minute), To: s.now}}}
+	s.run(time.Second)
+	s.mend(s.paths[:40])
+	s.run(time.Minute)
+	if err := (&maintenance.Keeper{Book: s.watcher.Book, Summons: s.watcher.Summons, Config: s.watcher.config}).Step(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if got := s.expect("window_ended")[0].GetSummary(); !strings.HasSuffix(got, "no path is known to be away; not traced since, and presumed back: 60") {
+		t.Error(got)
+	}
+}

@@ -51,6 +51,9 @@ func Aftermath(w *api.Window) string {
 	if n := w.GetAftermath().GetPaths(); n > 0 {
 		return head + Count(n, "path") + " not known to be back"
 	}
+	if n := w.GetAftermath().GetPresumed(); n > 0 {
+		return head + "no path is known to be away; not traced since, and presumed back: " + Number(n)
+	}
 	return head + "every path is back"
 }
 
@@ -67,7 +70,7 @@ func Windows(w io.Writer, list *api.ListWindowsResponse) {
 		}
 		left := "-"
 		if after := window.GetAftermath(); after != nil {
-			left = Number(after.GetPaths())
+			left = Number(after.GetPaths()) + either(after.GetPresumed() == 0, "", " ("+Number(after.GetPresumed())+" presumed back)")
 		}
 		t.row(window.GetName(), When(window.GetStart()), When(window.GetEnd()), strings.Join(covers, " "), len(window.GetEventIds()), left)
 	}

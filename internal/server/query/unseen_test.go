@@ -313,3 +313,17 @@ func TestARestartDoesNotMakeNewsOfAnIPVersionThatWasLongGone(t *testing.T) {
 		want(t, "paths not back", notBack(), 0)
 	})
 }
+
+func TestALapseInAWindowsFirstSecondsIsNotTakenForAnEarlierOne(t *testing.T) {
+	for name, heard := range map[string]shard.Heard{"no source": {Doing: watched.Watching, Sourceless: probe.IPv4}, "blind": {Doing: watched.Blind}} {
+		w := newWorld(t)
+		w.watchWithout(time.Minute)
+		notBack := w.planWork(t, query.New(w.still()), &api.Window{Hops: []string{west.String()}})
+		for range 80 {
+			w.watchWithout(time.Second, 1)
+			heard.VP, heard.At = vpName(1), w.now
+			w.do(1, shard.Entry{Heard: []shard.Heard{heard}})
+		}
+		want(t, name, notBack(), dests/2)
+	}
+}

@@ -23,6 +23,8 @@ func (h *Lone) LeadsCatalog() bool { return true }
 
 func (h *Lone) Upgrading() bool { return false }
 
+func (h *Lone) Mixed() bool { return false }
+
 func (h *Lone) ReadCatalog(_ context.Context, read func(*catalog.State)) (route.Time, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

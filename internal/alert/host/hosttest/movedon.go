@@ -16,6 +16,8 @@ type MovedOn struct{ host.Host }
 
 func (MovedOn) Upgrading() bool { return false }
 
+func (MovedOn) Mixed() bool { return false }
+
 var afterwards = map[string]struct {
 	history []*api.Change
 	now     *api.Route
