@@ -135,3 +135,12 @@ func TestAProberTellsOfAnIdleSpellThatIsOver(t *testing.T) {
 		t.Errorf("it says that it became idle after %v, and that it is so now: %v", r.Idled.Sub(began), r.Idle)
 	}
 }
+
+func TestAProberSaysHowLongItHasBeenQuiet(t *testing.T) {
+	w := newWorld(t, along(path("A B Z")))
+	w.watch(path("A B Z"), 1)
+	w.run(3 * time.Second)
+	if r := w.lastRequest(); r.Idle || r.Quiet < 2*time.Second || r.Quiet >= probe.NoticeWithin {
+		t.Errorf("it says that it has been quiet for %v, and that it is idle: %v", r.Quiet, r.Idle)
+	}
+}

@@ -73,6 +73,9 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	req.Warning, req.Blind = c.sight.verdict(now)
 	req.Severed = c.sight.severed()
 	req.CutOff, req.Idle = c.sight.isolated(), c.idle(now)
+	if quiet := now - c.active; !req.Idle && quiet > time.Second {
+		req.Quiet = quiet
+	}
 	if c.idled != 0 && now-c.idled < idleNews {
 		req.Idled = req.Now.Add(c.idled - now)
 	}

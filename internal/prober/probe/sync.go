@@ -109,6 +109,8 @@ type SyncRequest struct {
 	WantServers bool `cbor:"47,keyasint,omitempty"`
 	// Idled is when it last became Idle, if that was lately and it has sent again. No call may have got through in between.
 	Idled route.Time `cbor:"52,keyasint,omitempty"`
+	// Quiet is how long it has sent none, if that is over a second and it is not yet Idle. No later call may get through to say that it is.
+	Quiet time.Duration `cbor:"53,keyasint,omitempty"`
 	// Inherited lists the destinations of the traces, queued or under way, that leaders before Term ordered.
 	Inherited []route.Addr `cbor:"57,keyasint,omitempty"`
 	// Withheld is how many of its probes a second it cannot send just now, because earlier ones wait in its host.

@@ -27,13 +27,16 @@ func (l *Leader) hear(all []shard.Heard, now route.Time, call *probe.SyncRequest
 	if l.state.Follows(roster.SecondVersion) {
 		heard.Severed, heard.Sourceless = call.Severed, l.sourceless(call)
 	}
+	if l.state.Follows(roster.ThirdVersion) {
+		heard.Quiet = min(max(call.Quiet, 0), probe.NoticeWithin)
+	}
 	if vp := l.state.VP(call.VP); vp != nil && !vp.Stops.Unheard(heard.At) {
 		switch {
 		case vp.Stops.Unheard(now) && heard.At.Sub(vp.Stops.Reported) > punctual:
 			return all // it would split the silence into two that are each too short to count
 		case vp.Stops.Doing == watched.Watching && vp.Stops.Reported < call.Idled:
 			idle := heard
-			idle.At, idle.Doing = min(call.Idled, heard.At), watched.Idle
+			idle.At, idle.Doing, idle.Quiet = min(call.Idled, heard.At), watched.Idle, 0
 			all = append(all, idle)
 		}
 	}

@@ -67,3 +67,29 @@ func TestAnIdleSpellBetweenTwoCallsIsAGap(t *testing.T) {
 		t.Errorf("the stops are %+v", vp.Stops)
 	}
 }
+
+func TestAGapBeginsAtTheLastProbeAndNotTheLastCall(t *testing.T) {
+	// The prober runs out of orders, and its calls cease just before it would have said that it is idle.
+	for name, back := range map[string]func(*cluster, *probe.SyncRequest){
+		"it is unheard for long": func(c *cluster, _ *probe.SyncRequest) { c.mono += 2 * watched.UnheardAfter },
+		"it is restarted":        func(c *cluster, req *probe.SyncRequest) { c.mono, req.Idle = c.mono+4*time.Second, true },
+	} {
+		c, p, vp := watchedForLong(t)
+		lastProbe := c.now().Time
+		for quiet := time.Duration(0); quiet < probe.NoticeWithin-time.Second/2; quiet = c.now().Time.Sub(lastProbe) {
+			req := p.request(c)
+			req.Quiet = req.Now.Sub(lastProbe)
+			p.accept(c, c.round(req)[0])
+		}
+		var says probe.SyncRequest
+		back(c, &says)
+		for range 2 {
+			req := p.request(c)
+			req.Idle = says.Idle
+			p.accept(c, c.round(req)[0])
+		}
+		if gap := vp.Stops.Gaps[len(vp.Stops.Gaps)-1]; len(vp.Stops.Gaps) < 2 || gap.From != lastProbe {
+			t.Errorf("%s: the last probe was at %d, and the stops are %+v", name, lastProbe, vp.Stops)
+		}
+	}
+}

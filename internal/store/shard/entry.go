@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -66,6 +67,8 @@ type Heard struct {
 	Severed probe.IPVersions `cbor:"4,keyasint,omitempty"`
 	// Sourceless has the IP versions that have routes, and for which the prober has no address. It begins with that version too.
 	Sourceless probe.IPVersions `cbor:"5,keyasint,omitempty"`
+	// Quiet is as the prober reports it, from cluster version 3 on.
+	Quiet time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // Tracking adds and removes destinations. A removed path loses its current route; its history rows age out.

@@ -76,7 +76,8 @@ func (s *State) hear(vp *VantagePoint, h Heard) {
 		due := !vp.Stops.Begun() || h.At/every > vp.Stops.Reported/every
 		vp.Stops = s.stopsOf(vp, h.At)
 		vp.Stops.ReportSides(h.At, h.Severed, h.Sourceless)
-		if vp.Stops.Report(h.At, h.Doing); due {
+		vp.Stops.Report(h.At, h.Doing)
+		if vp.Stops.ReportQuiet(h.At, h.Quiet); due {
 			s.recordPaths(vp, vp.Discovered)
 		}
 	}

@@ -23,6 +23,8 @@ type Stops struct {
 	Doing    Reason     `cbor:"3,keyasint,omitempty"`
 	// Sides has the stops of IPv4 alone and of IPv6 alone. It is nil until there has been one.
 	Sides []Stops `cbor:"4,keyasint,omitempty"`
+	// Quiet is how long it had by then sent no probe. A gap that follows begins that much earlier.
+	Quiet time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // Begun reports whether anything is recorded.
@@ -42,15 +44,23 @@ func (s *Stops) Report(at route.Time, doing Reason) {
 	if at < s.Reported {
 		return
 	}
+	probed := s.Reported.Add(-s.Quiet)
 	if s.Unheard(at) {
-		s.add(Gap{From: s.Reported, To: at, Reason: Offline})
+		s.add(Gap{From: probed, To: at, Reason: Offline})
 	} else if s.Doing != Watching {
 		s.add(Gap{From: s.Reported, To: at, Reason: s.Doing})
 	}
 	if doing != Watching {
-		s.add(Gap{From: min(s.Reported, at.Add(-unnoticed(doing))), To: at, Reason: doing})
+		s.add(Gap{From: min(probed, at.Add(-unnoticed(doing))), To: at, Reason: doing})
 	}
-	s.Reported, s.Doing = at, doing
+	s.Reported, s.Doing, s.Quiet = at, doing, 0
+}
+
+// ReportQuiet adds to the report of a time how long the prober had sent nothing.
+func (s *Stops) ReportQuiet(at route.Time, quiet time.Duration) {
+	if at == s.Reported {
+		s.Quiet = quiet
+	}
 }
 
 // unnoticed is how long a stop has lasted by the time that a prober reports it.
