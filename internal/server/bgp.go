@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	askAnnounced link.Method[struct{}, asn.Table] = PeerPath + "Announced"
-	// askRivals begins at cluster version 2.
-	askRivals link.Method[asn.Table, feed.Rivals] = PeerPath + "Rivals"
+	askAnnounced link.Method[struct{}, asn.Table]    = PeerPath + "Announced"
+	askRivals    link.Method[asn.Table, feed.Rivals] = PeerPath + "Rivals"
 )
 
 // announcedWait is how long a server may take to hand over what its routers have.
@@ -49,7 +48,7 @@ func (s *Server) announced(ctx context.Context) (*asn.Table, error) {
 		return nil, err
 	}
 	all, err := feed.Join(tables, func(disputed *asn.Table) ([]*feed.Rivals, error) {
-		if len(tables) == 1 || s.Upgrading() { // no sync is applied during an upgrade
+		if len(tables) == 1 {
 			return nil, nil
 		}
 		return askFeeds(ctx, s, askRivals, s.rivalsHere, disputed)

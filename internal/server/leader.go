@@ -202,7 +202,7 @@ func (o *office) takeOver() error {
 		o.lead = lead.Unplanned(lead.Config{
 			Plan: plan.Config{Seed: cfg.Seed, HopCap: cfg.HopCap, Shard: o.shard.index, Shards: r.Shards(), Pause: o.pause, Redraw: o.redraw},
 			Term: probe.Term(t.number), Restore: r.restore(), Budget: cfg.Budget, Strategy: cfg.Strategy, CatalogCurrent: r.catalog.horizon.Moment,
-			Cleared: o.writes.clearance(), FirstShards: r.FirstShards(), Lost: r.LostAt(o.shard.index), Version: r.node.Version(),
+			Cleared: o.writes.clearance(), FirstShards: r.FirstShards(), Lost: r.LostAt(o.shard.index),
 		}, o.shard.state, r.now())
 	}); err != nil {
 		return err

@@ -12,7 +12,6 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/summons"
 	"changewatch.dev/changewatch/internal/prober/probe"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/query"
@@ -102,7 +101,7 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 		}
 		measured := wire.Time(res.GetRoute().GetMeasuredAt())
 		errand := summons.ErrandOf(ctx, wire.Time(res.GetAsOf()))
-		if errand.After != 0 && s.Node().Version() >= roster.SecondVersion {
+		if errand.After != 0 {
 			after = cmp.Or(after, errand.After)
 			if res.GetImported() {
 				after = max(after, measured)

@@ -131,7 +131,7 @@ func (c *Clock) Callers() route.Time {
 func (c *Clock) HearCallers(from roster.ID, t route.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if t != 0 {
+	if delete(c.leaps.relayed, from); t != 0 {
 		c.leaps.relayed[from] = c.read(t).offset
 	}
 }

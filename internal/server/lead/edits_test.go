@@ -44,7 +44,7 @@ func (f *follower) round(calls ...*probe.SyncRequest) {
 	f.check(f.Checkpoint()(f.rows))
 	f.check(f.Load(f.rows))
 	f.term++
-	l := Unplanned(Config{Plan: plan.Config{Shard: f.index, Shards: 2}, Term: f.term, Lost: f.lost, Version: roster.LatestVersion}, f.State, Now{Time: start})
+	l := Unplanned(Config{Plan: plan.Config{Shard: f.index, Shards: 2}, Term: f.term, Lost: f.lost}, f.State, Now{Time: start})
 	l.Brief(f.catalog)
 	if e := l.Open(Now{start, lease.Mono(1 << 40)}, calls).Entry; e != nil {
 		f.commit(e)

@@ -63,9 +63,8 @@ type Config struct {
 	Term probe.Term
 	// Restore is the cluster's id if it began from a backup, and otherwise zero.
 	Restore uint64
-	// Lost is when the shard last went on from an old copy or none, or zero. Version is the cluster version, which an empty shard does not know.
-	Lost    route.Time
-	Version int
+	// Lost is when the shard last went on from an old copy or none, or zero.
+	Lost route.Time
 	// Budget applies where the catalog sets none. Zero means probe.DefaultBudget.
 	Budget int
 	// CatalogCurrent returns the latest moment at which the local replica of the catalog is known to have been up to date.

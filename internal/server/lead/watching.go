@@ -23,10 +23,7 @@ func (l *Leader) hear(all []shard.Heard, now route.Time, call *probe.SyncRequest
 	if call.Now == 0 || call.Term != l.cfg.Term {
 		return all
 	}
-	heard := shard.Heard{VP: call.VP, At: min(call.Now, now), Doing: l.doing(call)}
-	if l.state.Follows(roster.SecondVersion) {
-		heard.Severed, heard.Sourceless = call.Severed, l.sourceless(call)
-	}
+	heard := shard.Heard{VP: call.VP, At: min(call.Now, now), Doing: l.doing(call), Severed: call.Severed, Sourceless: l.sourceless(call)}
 	if l.state.Follows(roster.ThirdVersion) {
 		heard.Quiet = min(max(call.Quiet, 0), probe.NoticeWithin)
 	}

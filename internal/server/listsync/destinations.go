@@ -2,10 +2,8 @@ package listsync
 
 import (
 	"context"
-	"errors"
 	"slices"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
@@ -67,20 +65,14 @@ func (l *List) replacing(gone []string) []*api.UpdateDestinationsRequest {
 	return append(parts, split(&api.UpdateDestinationsRequest{Remove: rest})...)
 }
 
-// NeedWants fails unless the catalog records who wants each destination. Without that, a list or a sync would remove what others added.
+// NeedWants has the catalog record who wants each destination, if an earlier release did not. Without that, a list or a sync would remove what others added.
 func NeedWants(ctx context.Context, host Host) error {
 	var known bool
-	look := func(c *catalog.State) { known = c.Wanted() != nil }
-	if _, err := host.ReadCatalog(ctx, look); known || err != nil {
+	if _, err := host.ReadCatalog(ctx, func(c *catalog.State) { known = c.Wanted() != nil }); known || err != nil {
 		return err
 	}
-	if _, err := host.Commit(ctx, &catalog.Entry{}); err != nil { // the first after an upgrade begins it
-		return err
-	}
-	if _, err := host.ReadCatalog(ctx, look); known || err != nil {
-		return err
-	}
-	return connect.NewError(connect.CodeUnavailable, errors.New("lists and syncs change no destinations until every server has been upgraded: see `changewatch status`"))
+	_, err := host.Commit(ctx, &catalog.Entry{}) // any entry begins it
+	return err
 }
 
 // Addresses returns those of some destinations.

@@ -57,11 +57,7 @@ func (a *answer) withStandIn(f filter) (filter, error) {
 	}
 	asked := route.AddrOf(f.Prefix.Addr())
 	var probed route.Addr
-	var upgraded bool // a server of the first cluster version knows no StandIn
-	a.store.Catalog(func(c *catalog.State) {
-		_, probed = c.Targets().Around(asked)
-		upgraded = c.Wanted() != nil
-	})
+	a.store.Catalog(func(c *catalog.State) { _, probed = c.Targets().Around(asked) })
 	if !probed.Answers() || f.Prefix.Contains(probed.IP()) || a.origins().Separates(asked, probed) {
 		return f, nil
 	}
@@ -71,7 +67,7 @@ func (a *answer) withStandIn(f filter) (filter, error) {
 	}
 	if standIn := target.BareRow(probed).Prefix; own.GetPaths() == 0 {
 		f.Prefix, f.standInName = standIn, new(probed.String())
-	} else if upgraded {
+	} else {
 		f.StandIn, f.standInName = &standIn, new(probed.String())
 	}
 	return f, nil

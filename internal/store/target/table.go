@@ -30,7 +30,7 @@ type network struct {
 	fixed  int
 }
 
-// Table is what came before the Book, and serves until every server has been upgraded.
+// Table is what came before the Book, and serves the entries that were logged before it.
 // It holds the targets of prefixes, and knows of a bare address only if it is one of those. The zero value is empty.
 //
 // The catalog's log is replayed through it, so what it chooses for a given history must never change.
