@@ -28,6 +28,8 @@ const (
 type passage struct {
 	// witnesses are destinations that should answer, the latest first.
 	witnesses [cutOffTests]sighting
+	// spared is the last to have answered while the site seemed cut off. It is tested first: in a wide outage all the latest may be hit.
+	spared sighting
 	// gateway is the first hop. With no route to send them by it may drop all probes unanswered, but not one to itself.
 	gateway route.Addr
 	// gotOut is when a probe last did.
@@ -96,7 +98,9 @@ func (p *passage) heard(at lease.Mono, f *flight, r packet.Reply) {
 	}
 	arrived := r.Kind == packet.Arrived && r.From == f.dest && (ordered || f.dest != p.gateway)
 	if arrived && f.tracked {
-		p.addWitness(at, f.dest)
+		if p.addWitness(at, f.dest); s.tests > 0 || f.dest == p.spared.addr {
+			p.spared = sighting{f.dest, at}
+		}
 	}
 	place := slices.IndexFunc(s.routers[:], func(o sighting) bool { return o.addr == r.From || !o.addr.Answers() })
 	if arrived || place < 0 {
@@ -171,6 +175,10 @@ func (p *passage) test(now lease.Mono, permitted func(route.Addr) bool) (probe.O
 	p.lastTest = now
 	if s.cutOff = s.tests == cutOffTests; s.cutOff {
 		return testOrder(p.gateway, 1), now-s.lastReply >= testEvery && p.gateway.Answers() && permitted(p.gateway)
+	}
+	if s.tests == 0 && p.spared.fresh(now) && permitted(p.spared.addr) {
+		s.tests++
+		return testOrder(p.spared.addr, route.MaxHops), true
 	}
 	for i := range p.witnesses {
 		if w := p.witnesses[(s.tests+i)%len(p.witnesses)]; w.fresh(now) && permitted(w.addr) {
