@@ -99,7 +99,7 @@ func (e *evidence) ownDoing(s Symptom, c *Crossing) bool {
 }
 
 // unexplained returns a suspect's later probes less the symptoms that are accounted for, and at how many places the rest showed.
-func (e *evidence) unexplained(s Symptom, x *suspect, explained []bool) (later Count, places int) {
+func (e *evidence) unexplained(s Symptom, x *suspect, explainedBy []*suspect) (later Count, places int) {
 	var bad, left uint64
 	for _, i := range x.witnesses {
 		w := &e.witnesses[i]
@@ -107,7 +107,7 @@ func (e *evidence) unexplained(s Symptom, x *suspect, explained []bool) (later C
 		if w.AtLast && last == x.link {
 			continue
 		}
-		if bad += uint64(w.Bad[s]); !explained[i] && (!w.AtLast || !e.ownDoing(s, &e.links[last])) {
+		if bad += uint64(w.Bad[s]); explainedBy[i] == nil && (!w.AtLast || !e.ownDoing(s, &e.links[last])) {
 			left, places = left+uint64(w.Bad[s]), places+1
 		}
 	}
@@ -130,38 +130,61 @@ func (e *evidence) fitsAsWell(s Symptom, x *suspect, other *Crossing, rival *sus
 	return !e.cleared(s, other) && support(other.all(s), c.Beyond.Counts[s].Share(), e.background(s, c.all(s))) > max(x.score-incumbency, 0)
 }
 
-// blame returns the links at which a symptom arises, each with whether no other explains it nearly as well, and the next minute's leads.
-// A culprit accounts for all the probes that crossed it, and the next suspect must stand on those that are left. A degraded link with too few left is displaced.
-func (e *evidence) blame(s Symptom, open map[Link]*Degradation, earlier []Lead) (culprits map[uint32]bool, displaced []Link, leads []Lead) {
+// finding is what a minute says of where one symptom arises.
+type finding struct {
+	// culprits says of each whether no other link explains it nearly as well.
+	culprits map[uint32]bool
+	// displaced has, for each degraded link whose probes another accounts for, that other.
+	displaced map[uint32]uint32
+	// leads are for the next minute.
+	leads []Lead
+}
+
+// blame finds the links at which a symptom arises. A culprit accounts for all the probes that crossed it,
+// and the next suspect must stand on those that are left.
+func (e *evidence) blame(s Symptom, open map[Link]*Degradation, earlier []Lead) finding {
 	ranked, byLink := e.suspects(s, open, earlier)
-	culprits, explained := map[uint32]bool{}, make([]bool, len(e.witnesses))
+	f, explainedBy := finding{culprits: map[uint32]bool{}, displaced: map[uint32]uint32{}}, make([]*suspect, len(e.witnesses))
+	var sudden []*suspect
 	for _, x := range ranked {
 		c := &e.links[x.link]
-		later, places := e.unexplained(s, x, explained)
+		later, places := e.unexplained(s, x, explainedBy)
 		if places < fewestWitnesses || e.verdict(s, later) != Raised {
-			if x.incumbent && slices.ContainsFunc(x.witnesses, func(i int) bool { return explained[i] }) {
-				displaced = append(displaced, c.Link)
+			if i := slices.IndexFunc(x.witnesses, func(i int) bool { return explainedBy[i] != nil }); x.incumbent && i >= 0 {
+				f.displaced[x.link] = explainedBy[x.witnesses[i]].link
 			}
 			continue
 		}
 		if sum := x.lead + support(later, later.Share(), e.background(s, c.all(s))); sum < proof && !x.incumbent {
-			if len(leads) < mostLeads {
-				leads = append(leads, Lead{Link: c.Link, Support: float32(sum)})
+			if len(f.leads) < mostLeads {
+				f.leads = append(f.leads, Lead{Link: c.Link, Support: float32(sum)})
 			}
 			continue
 		}
 		sure := !x.cleared
 		for _, i := range x.witnesses {
 			for _, link := range e.witnesses[i].Links {
-				if sure && !explained[i] && link != x.link && e.fitsAsWell(s, x, &e.links[link], byLink[link]) {
+				if sure && explainedBy[i] == nil && link != x.link && e.fitsAsWell(s, x, &e.links[link], byLink[link]) {
 					sure = false
 				}
 			}
-			explained[i] = true
+			explainedBy[i] = cmp.Or(explainedBy[i], x)
 		}
-		if !c.left() { // or it is their detour that is slower
-			culprits[x.link] = sure
+		if c.left() { // it is their detour that is slower
+			continue
+		}
+		if f.culprits[x.link] = sure; sure && !x.incumbent {
+			sudden = append(sudden, x)
 		}
 	}
-	return culprits, displaced, leads
+	for _, x := range e.stirredBefore(s, f.culprits, sudden) {
+		f.culprits[x.link] = false
+	}
+	return f
+}
+
+// echoed reports whether the replies that nobody rations bear out a loss at some rate.
+func echoed(unrationed Count, rate, usual float64) bool {
+	const sign = 3
+	return support(unrationed, rate, usual) >= sign
 }

@@ -157,6 +157,8 @@ type Question struct {
 	Slowed []Link `cbor:"3,keyasint,omitempty"`
 	// Anchors are what the shard's meter last reported, for a new one to start from.
 	Anchors map[route.VP][]Anchor `cbor:"4,keyasint,omitempty"`
+	// Lossy are the other degraded links. Those and the slowed ones are reported however few probes cross them.
+	Lossy []Link `cbor:"5,keyasint,omitempty"`
 }
 
 // Report is one shard's minute.

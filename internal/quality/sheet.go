@@ -41,6 +41,8 @@ type Sheet struct {
 	Lacks  uint32    `cbor:"2,keyasint,omitempty"`
 	Links  []Figures `cbor:"3,keyasint,omitempty"`
 	Labels []Figures `cbor:"4,keyasint,omitempty"`
+	// RepliesOnly are the links whose loss is as in a Degradation with that mark.
+	RepliesOnly []Link `cbor:"5,keyasint,omitempty"`
 }
 
 // Split returns its pages.
@@ -49,6 +51,10 @@ func (s *Sheet) Split() []Sheet {
 	for _, f := range s.Links {
 		p := &pages[PageOf(f.Link.Hop, "")]
 		p.Links = append(p.Links, f)
+	}
+	for _, l := range s.RepliesOnly {
+		p := &pages[PageOf(l.Hop, "")]
+		p.RepliesOnly = append(p.RepliesOnly, l)
 	}
 	for _, f := range s.Labels {
 		p := &pages[PageOf(route.Silent, f.Label)]
@@ -90,8 +96,8 @@ func trueLoss(c Count) float64 {
 	return min((math.Sqrt(1+4*odds)-1)/2, 1)
 }
 
-// linkFigures also replaces the leads.
-func (e *evidence) linkFigures(open map[Link]*Degradation, leads *[Symptoms][]Lead) []Figures {
+// linkFigures returns a row for each of the evidence's links, in their order.
+func (e *evidence) linkFigures(open map[Link]*Degradation, found [Symptoms]finding) []Figures {
 	rows := make([]Figures, len(e.links))
 	for i := range e.links {
 		c := &e.links[i]
@@ -100,13 +106,12 @@ func (e *evidence) linkFigures(open map[Link]*Degradation, leads *[Symptoms][]Le
 		rows[i].Probes += c.own(Loss).Of
 	}
 	for s := range Symptoms {
-		culprits, displaced, next := e.blame(s, open, leads[s])
-		leads[s] = next
-		for i, sure := range culprits {
+		for i, sure := range found[s].culprits {
 			rows[i].Verdicts[s], rows[i].Sure = Here, rows[i].Sure || sure
 		}
 		for i := range e.links {
-			if c, f := &e.links[i], &rows[i]; f.Verdicts[s] != Here && (open[c.Link] == nil || slices.Contains(displaced, c.Link)) && e.cleared(s, c) {
+			_, displaced := found[s].displaced[uint32(i)]
+			if c, f := &e.links[i], &rows[i]; f.Verdicts[s] != Here && (open[c.Link] == nil || displaced) && e.cleared(s, c) {
 				f.set(s, Usual, c.own(s), &c.At)
 			}
 		}

@@ -15,32 +15,6 @@ const (
 	mostOpen = 500
 )
 
-// Degradation is a time in which a link adds delay or loses packets.
-type Degradation struct {
-	// Figures are those of Seen, the latest minute in which it was blamed.
-	Figures Figures `cbor:"1,keyasint"`
-	Began   Minute  `cbor:"2,keyasint"`
-	Seen    Minute  `cbor:"3,keyasint"`
-	// Partial says that Seen lacked some probes.
-	Partial bool `cbor:"7,keyasint,omitempty"`
-	// Peak has the most delay and the most loss that have arisen there in any minute.
-	Peak Figures `cbor:"8,keyasint"`
-	// Ended is the minute that ended it, or zero. Settled says that this was for its age, and not because the link recovered.
-	Ended   Minute `cbor:"4,keyasint,omitempty"`
-	Settled bool   `cbor:"5,keyasint,omitempty"`
-	// Owed holds, for each symptom that it has had, how many minutes must yet be usual.
-	Owed [Symptoms]uint8 `cbor:"6,keyasint"`
-}
-
-func (d *Degradation) raisePeak(s Symptom) {
-	f, p := &d.Figures, &d.Peak
-	if p.Link, p.Near, p.Sure, p.Verdicts[s] = f.Link, f.Near, p.Sure || f.Sure, Here; s == Delay {
-		p.Added = max(p.Added, f.Added)
-	} else {
-		p.Loss = max(p.Loss, f.Loss)
-	}
-}
-
 // State is all that is carried from one minute to the next.
 type State struct {
 	Through      Minute           `cbor:"1,keyasint,omitempty"`
@@ -48,6 +22,9 @@ type State struct {
 	Leads        [Symptoms][]Lead `cbor:"4,keyasint"`
 	// Anchors are by shard.
 	Anchors map[int]map[route.VP][]Anchor `cbor:"3,keyasint,omitempty"`
+	// FailedOver is the latest minute in which a shard may have lost its usual round trips.
+	FailedOver Minute              `cbor:"5,keyasint,omitempty"`
+	Baselines  map[uint64]Baseline `cbor:"6,keyasint,omitempty"`
 }
 
 // Ask returns the question for one shard.
@@ -56,6 +33,8 @@ func (s *State) Ask(shard int, m Minute) *Question {
 	for _, d := range s.Degradations {
 		if d.Ended == 0 && d.Owed[Delay] > 0 {
 			q.Slowed = append(q.Slowed, d.Figures.Link)
+		} else if d.Ended == 0 {
+			q.Lossy = append(q.Lossy, d.Figures.Link)
 		}
 	}
 	return q
@@ -67,9 +46,12 @@ func (s *State) Advance(m Minute, reports []*Report) *Sheet {
 	if s.Through = m; s.Anchors == nil {
 		s.Anchors = map[int]map[route.VP][]Anchor{}
 	}
+	if s.Baselines == nil {
+		s.Baselines = map[uint64]Baseline{}
+	}
 	for i, r := range reports {
 		if r == nil || !r.Whole {
-			sheet.Lacks++
+			sheet.Lacks, s.FailedOver = sheet.Lacks+1, m
 		}
 		if r != nil {
 			s.Anchors[i] = r.Anchors
@@ -81,11 +63,24 @@ func (s *State) Advance(m Minute, reports []*Report) *Sheet {
 			open[d.Figures.Link] = d
 		}
 	}
-	sheet.Links = e.linkFigures(open, &s.Leads)
+	var found [Symptoms]finding
+	for symptom := range Symptoms {
+		found[symptom] = e.blame(symptom, open, s.Leads[symptom])
+		s.Leads[symptom] = found[symptom].leads
+	}
+	sheet.Links = e.linkFigures(open, found)
+	for i := range sheet.Links {
+		if f, beyond := &sheet.Links[i], &e.links[i].Beyond; open[f.Link] == nil && f.Link.Onward {
+			s.vouch(f, beyond.RTT/float32(max(beyond.Replies, 1)))
+		} else if open[f.Link] == nil {
+			s.vouch(f, f.RTT)
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(e.labels)) {
 		l := e.labels[name]
 		f := e.figures(&l.Tally, &l.Tally)
 		f.Label = l.spelling
+		s.vouch(&f, f.RTT)
 		sheet.Labels = append(sheet.Labels, f)
 	}
 	for _, rows := range [][]Figures{sheet.Links, sheet.Labels} {
@@ -93,31 +88,39 @@ func (s *State) Advance(m Minute, reports []*Report) *Sheet {
 			return cmp.Or(cmp.Compare(b.Probes, a.Probes), a.Link.Compare(b.Link), cmp.Compare(a.Label, b.Label))
 		})
 	}
-	s.follow(sheet, open)
+	s.follow(sheet, e, open)
+	s.end(e, open, found)
 	return sheet
 }
 
-// follow begins and ends degradations. Only a whole minute with enough probes counts towards an end.
-func (s *State) follow(sheet *Sheet, open map[Link]*Degradation) {
-	m := sheet.Minute
+// follow begins degradations, and counts down those that go on. Only whole minutes count towards an end.
+func (s *State) follow(sheet *Sheet, e *evidence, open map[Link]*Degradation) {
 	for _, f := range sheet.Links {
 		d := open[f.Link]
 		if d == nil && f.Worst() == Here && len(open) < mostOpen {
-			d = &Degradation{Began: m}
+			d = &Degradation{Began: sheet.Minute}
 			open[f.Link], s.Degradations = d, append(s.Degradations, d)
 		}
-		for symptom, verdict := range f.Verdicts {
-			switch {
-			case d == nil:
-			case verdict == Here:
-				d.Figures, d.Seen, d.Partial, d.Owed[symptom] = f, m, sheet.Lacks > 0, calmMinutes
-				d.raisePeak(Symptom(symptom))
-			case d.Owed[symptom] == 0:
-			// Loss elsewhere can make the link's own look usual.
-			case verdict == Raised, Symptom(symptom) == Loss && f.Loss > d.Peak.Loss*2/3:
-				d.Owed[symptom] = calmMinutes
-			case verdict == Usual && sheet.Lacks == 0:
-				d.Owed[symptom]--
+		for symptom := range Symptoms {
+			if d != nil {
+				d.follow(symptom, f, e, sheet)
+			}
+		}
+		if d != nil && d.RepliesOnly && f.Verdicts[Loss] == Here {
+			sheet.RepliesOnly = append(sheet.RepliesOnly, f.Link)
+		}
+	}
+}
+
+// end ends the degradations that are over, too old, or were another link's all along.
+func (s *State) end(e *evidence, open map[Link]*Degradation, found [Symptoms]finding) {
+	m := s.Through
+	for symptom, f := range found {
+		for i, by := range f.displaced {
+			d, other := open[e.links[i].Link], open[e.links[by].Link]
+			if other != nil && other.Seen == m && other.Began <= d.Began+1 && noWorse(Symptom(symptom), &e.links[i], &e.links[by]) {
+				d.Owed[symptom] = 0
+				d.Withdrawn = d.Owed == [Symptoms]uint8{}
 			}
 		}
 	}

@@ -77,7 +77,7 @@ func (d *Meter) GetQuality(ctx context.Context, req *api.GetQualityRequest) (*ap
 	}
 	for _, one := range slices.Backward(state.Degradations) {
 		if !x.history() || x.Has(&one.Figures) {
-			res.Degradations = append(res.Degradations, Degradation(notes, one))
+			res.Degradations = append(res.Degradations, Degradation(notes, one, state.Through))
 		}
 	}
 	return res, nil
@@ -171,8 +171,8 @@ func ExcerptOf(t inventory.Territory, req *api.GetQualityRequest, latest quality
 // sheetRow is the figures of one link or label in one minute.
 type sheetRow struct {
 	quality.Figures
-	Minute  quality.Minute
-	partial bool
+	Minute               quality.Minute
+	partial, repliesOnly bool
 }
 
 // ReadSheets returns an excerpt's rows by minute, and the worst first.
@@ -187,7 +187,7 @@ func ReadSheets(d *host.Client, x Excerpt) (rows []sheetRow, err error) {
 			err = cmp.Or(err, codec.Unmarshal(data, &s))
 			for _, f := range append(s.Links, s.Labels...) {
 				if x.Has(&f) {
-					rows = append(rows, sheetRow{f, s.Minute, s.Lacks > 0})
+					rows = append(rows, sheetRow{f, s.Minute, s.Lacks > 0, f.Label == "" && slices.Contains(s.RepliesOnly, f.Link)})
 				}
 			}
 		}
@@ -219,6 +219,9 @@ func rowOf(a inventory.Annotator, r sheetRow) *api.Quality {
 	if r.Label != "" {
 		return q
 	}
+	if r.repliesOnly && loss == quality.Here {
+		q.RepliesOnly = new(true)
+	}
 	q.Hop, q.VantagePoint, q.Link = r.Link.Hop.String(), string(r.Link.VP), linkOf(a.Territory, &r.Figures)
 	a.Cause(q.Link)
 	q.Locality, q.Name = a.Locality(q.Link), show.Crossed(q)
@@ -236,14 +239,21 @@ func linkOf(t inventory.Territory, f *quality.Figures) *api.Cause {
 	return c
 }
 
-func Degradation(a inventory.Annotator, d *quality.Degradation) *api.Degradation {
+// Degradation puts one in the API's terms, as it stands after some minute.
+func Degradation(a inventory.Annotator, d *quality.Degradation, through quality.Minute) *api.Degradation {
 	m := &api.Degradation{
 		Id:     IDOf(d),
-		Latest: rowOf(a, sheetRow{d.Figures, d.Seen, d.Partial}), BeganAt: wire.Stamp(d.Began.Start()), Settled: d.Settled,
+		Latest: rowOf(a, sheetRow{d.Figures, d.Seen, d.Partial, d.RepliesOnly}), BeganAt: wire.Stamp(d.Began.Start()), Settled: d.Settled,
 	}
-	if m.Summary = show.Arising(m.Latest); d.Ended != 0 {
-		m.EndedAt, m.Summary = wire.Stamp((d.Ended + 1).Start()), show.Arose(rowOf(a, sheetRow{Figures: d.Peak}), d.Settled)
+	if d.Ended != 0 {
+		m.EndedAt = wire.Stamp((d.Ended + 1).Start())
 	}
+	if d.Withdrawn {
+		m.Withdrawn = new(true)
+	} else if d.Unconfirmed(through) {
+		m.Unconfirmed = new(true)
+	}
+	m.Summary = show.Degraded(m, rowOf(a, sheetRow{Figures: d.Peak, repliesOnly: d.RepliesOnly}))
 	return m
 }
 

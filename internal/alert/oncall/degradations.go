@@ -50,7 +50,7 @@ func (c *crier) step(ctx context.Context) error {
 	}
 	var sights []alert.DegradationSight
 	for _, d := range state.Degradations {
-		sight := alert.DegradationSight{Degradation: delay.Degradation(notes.Annotator, d)}
+		sight := alert.DegradationSight{Degradation: delay.Degradation(notes.Annotator, d, state.Through)}
 		link := sight.GetLatest().GetLink()
 		sight.Site = alert.Site{Places: append(notes.PlacesOf(link), notes.NetworksOf(link)...), Scopes: scopes}
 		if vp := sight.GetLatest().GetVantagePoint(); vp != "" {

@@ -83,7 +83,7 @@ func TestALinkWithASilentFarEndAlertsOnce(t *testing.T) {
 	var sights []alert.DegradationSight
 	var told []string
 	for _, d := range all {
-		sight := alert.DegradationSight{Degradation: delay.Degradation(notes.Annotator, d)}
+		sight := alert.DegradationSight{Degradation: delay.Degradation(notes.Annotator, d, d.Seen)}
 		sight.Rules = untoldOfLink([]string{"slow"}, append(notes.degradedTwins(d, all), notes.degradedReturns(d, all)...), state, sights)
 		if sights = append(sights, sight); len(sight.Rules) > 0 {
 			told = append(told, sight.GetLatest().GetHop())

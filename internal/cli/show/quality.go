@@ -28,15 +28,29 @@ func Arising(q *api.Quality) string {
 	if q.GetDelay() == api.Level_LEVEL_ARISES_HERE {
 		harms = append(harms, fmt.Sprintf("%.0f ms of added delay", q.GetAddedMs()))
 	}
-	if q.GetLoss() == api.Level_LEVEL_ARISES_HERE {
+	at, proviso := either(q.GetLink().GetSure(), " on ", " on or near "), ""
+	if q.GetRepliesOnly() {
+		harms = append(harms, fmt.Sprintf("%.0f%% of replies missing", q.GetLossPercent()))
+		at, proviso = " behind ", " (routers may only be rationing them)"
+	} else if q.GetLoss() == api.Level_LEVEL_ARISES_HERE {
 		harms = append(harms, fmt.Sprintf("%.0f%% loss", q.GetLossPercent()))
 	}
-	return join(", ", strings.Join(harms, " and ")+either(q.GetLink().GetSure(), " on ", " on or near ")+q.GetName(), Whose(q.GetLocality()))
+	return join(", ", strings.Join(harms, " and ")+at+q.GetName()+proviso, Whose(q.GetLocality()))
 }
 
-// Arose says in a line how a degradation has ended.
-func Arose(peak *api.Quality, settled bool) string {
-	return either(settled, "No longer followed after six hours, and may not be mended: up to ", "Recovered from up to ") + Arising(peak)
+// Degraded says in a line how a degradation stands. peak has its worst figures.
+func Degraded(d *api.Degradation, peak *api.Quality) string {
+	switch {
+	case d.GetUnconfirmed():
+		return "Not seen lately, and not yet shown to be over: " + Arising(d.GetLatest())
+	case d.GetEndedAt() == nil:
+		return Arising(d.GetLatest())
+	case d.GetWithdrawn():
+		return "Withdrawn, since another link accounts for it: up to " + Arising(peak)
+	case d.GetSettled():
+		return "No longer followed after six hours, and may not be mended: up to " + Arising(peak)
+	}
+	return "Recovered from up to " + Arising(peak)
 }
 
 // Quality writes a ranking or a history of delay and loss.
@@ -52,7 +66,7 @@ func Quality(w io.Writer, r *api.GetQualityResponse) {
 	t := newTable(w, "MINUTE", "", "ROUND TRIP", "ADDED", "LOSS", "PROBES")
 	for _, q := range r.GetRows() {
 		t.row(minute(q.GetMinute().AsTime())+either(q.GetPartial(), " (part)", ""), q.GetName(), figure("%.1f ms", q.RttMs, 0),
-			figure("%.1f ms", q.AddedMs, q.GetDelay()), figure("%.1f%%", q.LossPercent, q.GetLoss()), Number(q.GetProbes()))
+			figure("%.1f ms", q.AddedMs, q.GetDelay()), figure("%.1f%%", q.LossPercent, q.GetLoss())+either(q.GetRepliesOnly(), ", or rationed", ""), Number(q.GetProbes()))
 	}
 	t.Flush()
 	fmt.Fprintln(w, "\n\"Here\" marks the link at which it arises, and \"raised\" one whose probes met it somewhere. A dash is too little evidence.")

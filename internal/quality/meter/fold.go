@@ -45,8 +45,9 @@ type reply struct {
 
 // fold adds up one shard's minute.
 type fold struct {
-	minute   quality.Minute
-	slowed   map[quality.Link]bool
+	minute quality.Minute
+	// degraded says of each such link whether it is slowed.
+	degraded map[quality.Link]bool
 	mayLearn bool
 	all      quality.Tally
 	links    []link
@@ -66,9 +67,9 @@ type link struct {
 	quality.Crossing
 	hash uint64
 	// vp is the latest vantage point to cross it, and slowAt the latest that found its far end slow.
-	vp, slowAt int
-	slowed     bool
-	unrationed quality.Count
+	vp, slowAt       int
+	slowed, degraded bool
+	unrationed       quality.Count
 }
 
 // end is a probe of a route's last hop.
@@ -78,9 +79,12 @@ type end struct {
 }
 
 func newFold(q *quality.Question) *fold {
-	f := &fold{minute: q.Minute, slowed: map[quality.Link]bool{}, byHash: map[uint64]int32{}}
+	f := &fold{minute: q.Minute, degraded: map[quality.Link]bool{}, byHash: map[uint64]int32{}}
+	for _, l := range q.Lossy {
+		f.degraded[l] = false
+	}
 	for _, l := range q.Slowed {
-		f.slowed[l] = true
+		f.degraded[l] = true
 	}
 	return f
 }
@@ -207,7 +211,8 @@ func (f *fold) newLink(vp route.VP, near, far route.Addr, depth int) link {
 	if name.Hop.Local() {
 		name.VP = vp
 	}
-	return link{Crossing: quality.Crossing{Link: name, Near: near, Depth: uint8(depth)}, hash: hashOf(far), slowed: f.slowed[name]}
+	slowed, degraded := f.degraded[name]
+	return link{Crossing: quality.Crossing{Link: name, Near: near, Depth: uint8(depth)}, hash: hashOf(far), slowed: slowed, degraded: degraded}
 }
 
 func mix(hash, more uint64) uint64 {

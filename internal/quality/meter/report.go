@@ -38,7 +38,7 @@ func (f *fold) report(readCatalog func(func(*catalog.State))) *quality.Report {
 	for i := range f.links {
 		// Lost probes count too, or the links that lose most would be the likeliest to be left out.
 		c := &f.links[i].Crossing
-		if c.At.Replies+c.At.Counts[quality.Loss].Bad+c.Beyond.Replies+c.Beyond.Counts[quality.Loss].Bad+c.Strayed >= fewestCrossings {
+		if f.links[i].degraded || c.At.Replies+c.At.Counts[quality.Loss].Bad+c.Beyond.Replies+c.Beyond.Counts[quality.Loss].Bad+c.Strayed >= fewestCrossings {
 			r.Links, r.Unrationed = append(r.Links, *c), append(r.Unrationed, f.links[i].unrationed)
 			numbers[i] = uint32(len(r.Links))
 		}

@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package quality_test
 
 import (
@@ -16,5 +14,20 @@ func TestARarelyProbedLinkThatSlowsDuringAFailoverIsNotUsual(t *testing.T) {
 	w.delay = delays{'q': 50 * ms}
 	if w.failOver(); w.run(3).link('q').Verdicts[quality.Delay] == quality.Usual {
 		t.Errorf("its figures are %+v", w.link('q'))
+	}
+}
+
+func TestALinkThatIsAsItWasIsUsualAgainAfterAFailover(t *testing.T) {
+	w := newWorld(t)
+	clear(w.state.Anchors[0])
+	if w.failOver(); w.run(3).link('q').Verdicts[quality.Delay] != quality.Usual {
+		t.Errorf("its figures are %+v", w.link('q'))
+	}
+}
+
+func TestOnlyStoredRowsKeepABaseline(t *testing.T) {
+	w := newWorld(t)
+	if w.state.KeepBaselines(&quality.Sheet{Links: w.sheet.Links[:2]}); len(w.state.Baselines) != 2 {
+		t.Errorf("%d are kept", len(w.state.Baselines))
 	}
 }
