@@ -674,8 +674,10 @@ type Cause struct {
 	HopAfter  string `protobuf:"bytes,41,opt,name=hop_after,json=hopAfter,proto3" json:"hop_after,omitempty"`
 	// Set if the paths only fell silent: the last hop that still answered on the first of them, and the next, which had.
 	// The fault is between the two, or on the second's way back.
-	LastHeard     *string `protobuf:"bytes,42,opt,name=last_heard,json=lastHeard,proto3,oneof" json:"last_heard,omitempty"`
-	FirstUnheard  *string `protobuf:"bytes,43,opt,name=first_unheard,json=firstUnheard,proto3,oneof" json:"first_unheard,omitempty"`
+	LastHeard    *string `protobuf:"bytes,42,opt,name=last_heard,json=lastHeard,proto3,oneof" json:"last_heard,omitempty"`
+	FirstUnheard *string `protobuf:"bytes,43,opt,name=first_unheard,json=firstUnheard,proto3,oneof" json:"first_unheard,omitempty"`
+	// True if paths left its last end, and false if they moved onto it. Unset if that is not known.
+	Left          *bool `protobuf:"varint,44,opt,name=left,proto3,oneof" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +766,13 @@ func (x *Cause) GetFirstUnheard() string {
 		return *x.FirstUnheard
 	}
 	return ""
+}
+
+func (x *Cause) GetLeft() bool {
+	if x != nil && x.Left != nil {
+		return *x.Left
+	}
+	return false
 }
 
 // Effect is what one round of an event did to the reported paths that pass the request's filter.
@@ -3615,7 +3624,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\bpresence\x18\a \x01(\x0e2\x18.changewatch.v1.PresenceH\x01R\bpresence\x88\x01\x01\x12#\n" +
 	"\rrepair_unseen\x18\b \x01(\bR\frepairUnseenB\b\n" +
 	"\x06_pathsB\v\n" +
-	"\t_presence\"\xb6\x02\n" +
+	"\t_presence\"\xd8\x02\n" +
 	"\x05Cause\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.changewatch.v1.CauseKindR\x04kind\x12+\n" +
 	"\x04ends\x18\x02 \x03(\v2\x17.changewatch.v1.SuspectR\x04ends\x12\x12\n" +
@@ -3626,9 +3635,11 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\thop_after\x18) \x01(\tR\bhopAfter\x12\"\n" +
 	"\n" +
 	"last_heard\x18* \x01(\tH\x00R\tlastHeard\x88\x01\x01\x12(\n" +
-	"\rfirst_unheard\x18+ \x01(\tH\x01R\ffirstUnheard\x88\x01\x01B\r\n" +
+	"\rfirst_unheard\x18+ \x01(\tH\x01R\ffirstUnheard\x88\x01\x01\x12\x17\n" +
+	"\x04left\x18, \x01(\bH\x02R\x04left\x88\x01\x01B\r\n" +
 	"\v_last_heardB\x10\n" +
-	"\x0e_first_unheard\"\xf8\x04\n" +
+	"\x0e_first_unheardB\a\n" +
+	"\x05_left\"\xf8\x04\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12(\n" +
 	"\x04harm\x18\x02 \x01(\x0e2\x14.changewatch.v1.HarmR\x04harm\x12\x14\n" +

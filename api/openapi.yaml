@@ -247,6 +247,12 @@ components:
             - string
             - "null"
           title: first_unheard
+        left:
+          type:
+            - boolean
+            - "null"
+          title: left
+          description: True if paths left its last end, and false if they moved onto it. Unset if that is not known.
       title: Cause
       additionalProperties: false
       description: Cause is the one happening that best explains an event's changes.
@@ -1645,6 +1651,10 @@ components:
           type: boolean
           title: or_at_asn
           description: 'With filter.asn: a round that was surely in that AS or at its border counts with its paths to any origin.'
+        hop:
+          type: string
+          title: hop
+          description: Only the rounds that were, or may have been, at this place. It is as in ListEventsRequest.
       title: GetSummaryRequest
       additionalProperties: false
       description: A long span may be refused with RESOURCE_EXHAUSTED at first. The server keeps what it has worked out, so ask again.

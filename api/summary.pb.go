@@ -94,7 +94,9 @@ type GetSummaryRequest struct {
 	// How many rows; 20 by default and 1,000 at most.
 	Top uint32 `protobuf:"varint,7,opt,name=top,proto3" json:"top,omitempty"`
 	// With filter.asn: a round that was surely in that AS or at its border counts with its paths to any origin.
-	OrAtAsn       bool `protobuf:"varint,8,opt,name=or_at_asn,json=orAtAsn,proto3" json:"or_at_asn,omitempty"`
+	OrAtAsn bool `protobuf:"varint,8,opt,name=or_at_asn,json=orAtAsn,proto3" json:"or_at_asn,omitempty"`
+	// Only the rounds that were, or may have been, at this place. It is as in ListEventsRequest.
+	Hop           string `protobuf:"bytes,9,opt,name=hop,proto3" json:"hop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +185,13 @@ func (x *GetSummaryRequest) GetOrAtAsn() bool {
 		return x.OrAtAsn
 	}
 	return false
+}
+
+func (x *GetSummaryRequest) GetHop() string {
+	if x != nil {
+		return x.Hop
+	}
+	return ""
 }
 
 type GetSummaryResponse struct {
@@ -457,7 +466,7 @@ var File_changewatch_v1_summary_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_summary_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/summary.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc0\x02\n" +
+	"\x1cchangewatch/v1/summary.proto\x12\x0echangewatch.v1\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd2\x02\n" +
 	"\x11GetSummaryRequest\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12(\n" +
@@ -468,7 +477,8 @@ const file_changewatch_v1_summary_proto_rawDesc = "" +
 	"background\x18\x06 \x01(\bR\n" +
 	"background\x12\x10\n" +
 	"\x03top\x18\a \x01(\rR\x03top\x12\x1a\n" +
-	"\tor_at_asn\x18\b \x01(\bR\aorAtAsn\"\xfa\x02\n" +
+	"\tor_at_asn\x18\b \x01(\bR\aorAtAsn\x12\x10\n" +
+	"\x03hop\x18\t \x01(\tR\x03hop\"\xfa\x02\n" +
 	"\x12GetSummaryResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +

@@ -127,6 +127,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [When a round trip may be compared](round-trips.md)
 - [One opening and one closing](alert-state.md)
 - [Harm has a course in time](harm-in-time.md)
+- [Saying only what was seen](saying-what-was-seen.md)
 - [Paging by outage](paging-by-outage.md)
 - [What a receiver is owed after days away](missed-notices.md)
 - [A provider's questions: is it ours, what will this work move, how was the week](providers-questions.md)

@@ -72,7 +72,7 @@ Each was seen on real programs, but has no script that repeats it, or was not fo
 - When IPv6 went wholly silent and its targets had never answered, there was an event and no problem in `status` (once).
 - A summed alert once closed with 42 paths cut off, against a rule of 40. A large step and a sum of small ones at one router page separately.
 - A restore with 0.3.0 drops later pauses and lower budgets. A lone server that adds one of 0.3.0 and then crashes waits for it.
-- The page takes a label's value that holds `=` for a key and a value, unless `*=` is put before it.
+-
 - An outage of 180 paths whose destinations never answer can open with all 450 paths reported (2 runs of 3). Its alert's count was right.
 - Two restarts of a prober, 3 s apart, hand its lease to a standby even if that cannot measure, which left 24 s unwatched (once).
 

@@ -86,7 +86,7 @@ func (r *remote) listUnreturned(ctx context.Context, req *api.ListUnreturnedRequ
 		}
 		for _, p := range page.GetPaths() {
 			if listed++; !r.JSON {
-				show.Path(out, p)
+				show.Unreturned(out, p)
 			} else if err := show.Line(out, page.GetAsOf(), p); err != nil {
 				return err
 			}

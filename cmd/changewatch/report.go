@@ -18,6 +18,7 @@ type reportCmd struct {
 	period
 	By  string `default:"link" enum:"link,neighbour,label" help:"link, neighbour or label."`
 	Key string `help:"With --by label: only the labels of this name, such as customer."`
+	Hop string `aliases:"router,port" help:"Only the events that were, or may have been, at this router, port or address."`
 	pathFilter
 	Background bool   `help:"Also count everyday changes at the edge, as a report on one --prefix, --as or --label does."`
 	Top        uint32 `help:"How many rows to list." default:"20"`
@@ -30,7 +31,7 @@ func (c *reportCmd) Run(ctx context.Context) error {
 	}
 	req := &api.GetSummaryRequest{
 		Since: c.Since.stamp, Until: c.Until.stamp, By: by[0], LabelKey: c.Key, Filter: c.message(), Background: c.Background || c.picksDestinations(), Top: c.Top,
-		OrAtAsn: c.message().GetAsn() != 0,
+		OrAtAsn: c.message().GetAsn() != 0 && c.Hop == "", Hop: c.Hop,
 	}
 	return answer(ctx, &c.remote, c.api.GetSummary, req, func(w io.Writer, res *api.GetSummaryResponse) {
 		if show.Summary(w, res); !req.GetBackground() {

@@ -4,13 +4,6 @@ package plan_test
 
 import "testing"
 
-func TestARouterThatHasAlwaysRefusedOthersBeginsToRefuseSilentDestinations(t *testing.T) {
-	play(t, provider, func(w *world) {
-		w.nameOrigins().reroute(func(p path) bool { return p.dest < 10 }, "a2", "a2 a2 deny")
-		w.refuseSilent()
-	})
-}
-
 func TestFaintSignsAreFoundWholeOnSixtySeeds(t *testing.T) {
 	usual := *seeds
 	*seeds = 60

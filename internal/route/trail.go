@@ -9,6 +9,8 @@ type Trail struct {
 	Stays []Stay `cbor:"4,keyasint,omitempty"`
 	// Settled is the route that it had before any that had not lasted by then.
 	Settled Route `cbor:"6,keyasint"`
+	// Last is its last route before that time, if that was refused, looped or went dark.
+	Last Route `cbor:"8,keyasint,omitzero"`
 	// Removals are the times at which it ceased to be tracked.
 	Removals []Time `cbor:"5,keyasint,omitempty"`
 	// Unprobed are the times in which it could not be probed, while others of its vantage point could.

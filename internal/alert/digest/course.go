@@ -51,7 +51,7 @@ type Round struct {
 	Began, Closed, Now route.Time
 	Trails             []route.Trail
 	// Holds are the times in which later rounds of other events have each path.
-	Holds map[Name][]Stretch
+	Holds map[Name][]Hold
 	// Others are further paths of the round, which help to tell what became of those that were seldom traced.
 	Others Sample
 	Stages []Stage
@@ -80,8 +80,11 @@ func (s Sample) Follow(r Round) {
 			}
 		}
 	}
+	reroute := mostGetThrough(all)
 	for _, t := range r.Trails {
 		if m := byName[Name{t.VP, t.Dest}]; m != nil {
+			m.inherit(t)
+			m.findEarlierBreak(t, reroute)
 			m.witness(t)
 			m.untracked, m.unprobed = untracked(t), unprobed(t, r.Now)
 		}
@@ -124,20 +127,24 @@ func (m move) lot() lot {
 	return rerouted
 }
 
-// witness takes in the path's traces during the round.
-func (m *move) witness(t route.Trail) {
+// inherit judges a path that the round found cut off by the whole route that it had before.
+func (m *move) inherit(t route.Trail) {
 	if m.usual.Stop.Broken() && len(t.Usual.Hops) > 0 && route.ReachOf(t.Usual, m.usual) == route.Short {
 		m.usual, m.inherited = t.Usual, true
 	}
+}
+
+// witness takes in the path's traces during the round.
+func (m *move) witness(t route.Trail) {
 	for _, stay := range t.Stays {
 		now := rerouted
 		m.traced = slices.Max(stay.Times)
 		switch reach := route.ReachOf(m.usual, stay.Route); {
-		case reach == route.Untold || len(m.usual.Hops) == 0:
+		case reach == route.Untold || len(m.usual.Hops) == 0 || m.asBefore(stay.Route):
 			continue
 		case reach == route.Short:
 			now, m.lostHop = dark, cmp.Or(m.lostHop, firstLost(m.usual, stay.Route))
-			m.cut = &stay.Route
+			m.cut, m.firstCut = &stay.Route, cmp.Or(m.firstCut, &stay.Route)
 			m.astray = stay.Route.Last().Answers() && !m.usual.Crosses(stay.Route.Last())
 		case m.cut == nil && m.mayMissRefusal(stay.Route):
 			continue
@@ -229,7 +236,7 @@ func (m *move) yield(now route.Time) {
 
 // freeFrom returns the first time from at on when no later round has the path.
 func (m *move) freeFrom(at route.Time) route.Time {
-	for _, h := range slices.SortedFunc(slices.Values(m.holds), func(a, b Stretch) int { return cmp.Compare(a.From, b.From) }) {
+	for _, h := range slices.SortedFunc(slices.Values(m.holds), func(a, b Hold) int { return cmp.Compare(a.From, b.From) }) {
 		if h.From <= at {
 			at = max(at, cmp.Or(h.To, never))
 		}
@@ -237,11 +244,11 @@ func (m *move) freeFrom(at route.Time) route.Time {
 	return at
 }
 
-func (m *move) heldAt(at route.Time) bool { return covers(m.holds, at) }
-
-func covers(stretches []Stretch, at route.Time) bool {
-	return slices.ContainsFunc(stretches, func(h Stretch) bool { return h.From <= at && (h.To == 0 || at < h.To) })
+func (m *move) heldAt(at route.Time) bool {
+	return slices.ContainsFunc(m.holds, func(h Hold) bool { return h.covers(at) })
 }
+
+func (s Stretch) covers(at route.Time) bool { return s.From <= at && (s.To == 0 || at < s.To) }
 
 // sumUp has the path count by the end of its course, and notes whether it had an outage.
 func (m *move) sumUp(closed route.Time) {
@@ -316,8 +323,11 @@ func (s Sample) Phases(paths uint32, unwatched map[route.VP][]Stretch) []Phase {
 		lapses := slices.DeleteFunc(slices.Concat(unwatched[m.vp], m.unprobed), func(l Stretch) bool {
 			return len(times) == 0 || l.To != 0 && l.To <= times[0] || m.closed != 0 && l.From >= m.closed
 		})
-		for _, h := range slices.Concat(m.holds, lapses) {
+		for _, h := range m.holds {
 			times = append(times, h.From, max(h.From, h.To))
+		}
+		for _, l := range lapses {
+			times = append(times, l.From, max(l.From, l.To))
 		}
 		slices.Sort(times)
 		add := func(t turn, by float64) {
@@ -332,10 +342,10 @@ func (s Sample) Phases(paths uint32, unwatched map[route.VP][]Stretch) []Phase {
 				next++
 			}
 			now := home
-			if next > 0 && !m.heldAt(at) {
+			if next > 0 && (!m.heldAt(at) || m.course[next-1].lot == dark && m.keepsOutage(at)) {
 				now = m.course[next-1].lot
 			}
-			if now != home && covers(lapses, at) {
+			if now != home && slices.ContainsFunc(lapses, func(l Stretch) bool { return l.covers(at) }) {
 				now = now.unseen()
 			}
 			add(turn{at, was}, -share(&s[i]))

@@ -41,9 +41,9 @@ func (s *story) add(n int, predicted lot, traces ...turn) {
 }
 
 func (s *story) hold(from, to int) {
-	s.Holds = map[Name][]Stretch{}
+	s.Holds = map[Name][]Hold{}
 	for _, t := range s.Trails {
-		s.Holds[Name{Dest: t.Dest}] = []Stretch{{second(from), second(to)}}
+		s.Holds[Name{Dest: t.Dest}] = []Hold{{Stretch: Stretch{second(from), second(to)}}}
 	}
 }
 

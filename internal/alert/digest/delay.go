@@ -104,7 +104,7 @@ func (s Sample) Outdate(hop route.Addr, at route.Time) {
 // addDelays fills in the round trips of the paths that still arrive, for which the sample stands, if enough of it tells.
 func (s Sample) addDelays(to *api.Impact) {
 	var timed, slower []timing
-	var apart []float64
+	var apart, slowerApart []float64
 	compared := 0
 	for _, m := range s {
 		t, ok := m.timing()
@@ -114,8 +114,9 @@ func (s Sample) addDelays(to *api.Impact) {
 		if compared++; !m.caused(t) {
 			continue
 		}
-		if timed = append(timed, t); t.slower() {
-			slower, apart = append(slower, t), append(apart, max(m.new.At.Sub(m.old.At).Minutes(), 0))
+		minutes := max(m.new.At.Sub(m.old.At).Minutes(), 0)
+		if timed, apart = append(timed, t), append(apart, minutes); t.slower() {
+			slower, slowerApart = append(slower, t), append(slowerApart, minutes)
 		}
 	}
 	arriving := int(to.Paths - to.Unreachable - to.Unknown)
@@ -124,10 +125,13 @@ func (s Sample) addDelays(to *api.Impact) {
 	}
 	all := typical(timed)
 	to.Timed, to.RttBeforeMs, to.RttAfterMs = uint32(len(timed)), all.before, all.after
+	if minutes := whole(median(apart)); minutes > 0 {
+		to.MinutesApart = &minutes
+	}
 	if leastSlower*len(slower) >= len(timed) && len(slower) >= min(3, len(timed)) {
 		those := typical(slower)
 		to.Slower = &api.Slowdown{Paths: uint32(len(slower) * arriving / len(timed)), RttBeforeMs: those.before, RttAfterMs: those.after}
-		to.Slower.MinutesApart = uint32(math.Round(median(apart)))
+		to.Slower.MinutesApart = whole(median(slowerApart))
 	}
 }
 

@@ -2,6 +2,7 @@ package digest
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,21 +35,21 @@ func TestRoundTripsAreComparedOnlyOnEvidence(t *testing.T) {
 		timed    uint32
 		want     string
 	}{
-		"the detour is slow":          {retraced(30, hour, usual, slow), 600, 30, "600 paths rerouted and slower than 60 minutes earlier (41 ms, up from 7)"},
+		"the detour is slow":          {retraced(30, hour, usual, slow), 600, 30, "600 paths rerouted and taking 41 ms (7 ms when last timed, 60 minutes earlier)"},
 		"the old times are old":       {retraced(30, 24*hour, usual, slow), 600, 0, "600 paths rerouted"},
 		"a few speak for many":        {retraced(15, hour, usual, slow), 2673, 0, "2,673 paths rerouted"},
-		"a few speak for themselves":  {retraced(2, hour, usual, slow), 2, 2, "2 paths rerouted and slower than 60 minutes earlier (41 ms, up from 7)"},
+		"a few speak for themselves":  {retraced(2, hour, usual, slow), 2, 2, "2 paths rerouted and taking 41 ms (7 ms when last timed, 60 minutes earlier)"},
 		"a later link had slowed":     {retraced(30, time.Minute, usual, "1.1=1 3.1=3 9.1=87"), 30, 0, "30 paths rerouted"},
 		"so, behind a silent hop":     {retraced(30, time.Minute, usual, "1.1=1 3.1=2 * 9.1=87"), 30, 0, "30 paths rerouted"},
 		"an earlier link had slowed":  {retraced(30, time.Minute, usual, "1.1=81 3.1=83 9.1=87"), 30, 0, "30 paths rerouted"},
 		"the detour's last link":      {retraced(30, 9*time.Second, usual, "1.1=1 3.1=3 9.1=87"), 30, 30, "30 paths rerouted and slower (87 ms, up from 7)"},
 		"most changes lack a cause":   {slices.Concat(retraced(30, hour, usual, alike), retraced(70, hour, usual, "1.1=1 3.1=3 9.1=87")), 100, 0, "100 paths rerouted"},
-		"a third are slower":          {slices.Concat(retraced(60, hour, far, farAlike), retraced(30, hour, usual, slow)), 900, 90, "900 paths rerouted and about 300 slower than 60 minutes earlier (41 ms, up from 7)"},
+		"a third are slower":          {slices.Concat(retraced(60, hour, far, farAlike), retraced(30, hour, usual, slow)), 900, 90, "900 paths rerouted and about 300 taking 41 ms (7 ms when last timed, 60 minutes earlier)"},
 		"a few replies were late":     {slices.Concat(retraced(95, hour, usual, alike), retraced(5, hour, usual, slow)), 100, 100, "100 paths rerouted"},
 		"one path crosses the middle": {slices.Concat(retraced(20, hour, usual, alike), retraced(1, hour, usual, slow), retraced(20, hour, far, farAlike)), 41, 41, "41 paths rerouted"},
 		"a few are cut off": {
 			slices.Concat(retraced(597, hour, usual, slow), retraced(3, hour, usual, "1.1=1")), 600, 597,
-			"3 of 600 paths unreachable and 597 slower than 60 minutes earlier (41 ms, up from 7)",
+			"3 of 600 paths unreachable and 597 taking 41 ms (7 ms when last timed, 60 minutes earlier)",
 		},
 	} {
 		d := describe(t, c.reported, c.paths...)
@@ -65,5 +66,17 @@ func TestASlowDetourIsToldThoughTheOldRouteIsInDoubt(t *testing.T) {
 	old.Predicted, old.MeasuredAt, old.LastTracedAt = true, nil, old.GetMeasuredAt()
 	if slower := describe(t, 600, paths...).GetAll().GetSlower().GetPaths(); slower != 600 {
 		t.Errorf("%d paths are slower", slower)
+	}
+}
+
+// Between the two traces, a queue before 2.1 took the round trip to 80 ms, so the move has halved it. No minute's figures show that.
+func TestPathsThatLeaveACongestedLinkAreNotCalledSlower(t *testing.T) {
+	for apart, want := range map[time.Duration]api.Harm{2 * time.Minute: api.Harm_HARM_REROUTED, 9 * time.Second: api.Harm_HARM_SLOWER} {
+		d := describe(t, 600, retraced(30, apart, "1.1=1 2.1=6 9.1=7", "1.1=1 3.1=39 9.1=40")...)
+		effect := Effect(0, d.GetAll(), d.GetSampled())
+		text := show.What(&api.Event{Effect: effect}) + show.RoundTrip(effect)
+		if sure := want == api.Harm_HARM_SLOWER; effect.GetHarm() != want || strings.Contains(text, "slower") != sure || strings.Contains(text, "last timed, 2 minutes") == sure {
+			t.Errorf("with traces %v apart it is %v, and reads %q", apart, effect.GetHarm(), text)
+		}
 	}
 }

@@ -64,9 +64,9 @@ type move struct {
 	// The rest is set by Follow. seen is what its own probes found, and lostHop where they first found it cut off.
 	seen, course []turn
 	lostHop      route.Addr
-	// cut is the last of its traces to stop short.
-	cut   *route.Route
-	holds []Stretch
+	// cut is the last of its traces to stop short, and firstCut the first. earlier is one from before the round, whose break is not the round's.
+	cut, firstCut, earlier *route.Route
+	holds                  []Hold
 	// traced is the time of its last trace, and astray says that the last to be cut short ended off its usual route.
 	traced route.Time
 	astray bool
@@ -177,7 +177,7 @@ func (s Sample) Impact(paths uint32) *api.Impact {
 }
 
 func (m move) broken() bool {
-	return m.known && route.ReachOf(m.usual, m.new.Route) == route.Short
+	return m.known && route.ReachOf(m.usual, m.new.Route) == route.Short && !m.asBefore(m.new.Route)
 }
 
 // fades reports whether a path's new route does not show how far it gets. A prediction that merely runs out on a detour is no sign of that.

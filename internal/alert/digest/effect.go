@@ -6,6 +6,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 // mostHit is how many names fit in a headline.
@@ -17,6 +18,9 @@ func Effect(round uint32, all *api.Impact, sampled uint32, rankings ...[]*api.Sh
 		Round: round, Paths: all.GetPaths(), Unreachable: all.GetUnreachable(), Unknown: all.GetUnknown(), Sampled: sampled,
 		RttBeforeMs: all.GetRttBeforeMs(), RttAfterMs: all.GetRttAfterMs(), Timed: all.GetTimed(), Slower: all.GetSlower(), Measured: all.GetMeasured(),
 	}
+	if all.GetMinutesApart() > 0 {
+		x.MinutesApart = new(all.GetMinutesApart())
+	}
 	for _, shares := range rankings {
 		if len(x.Hit) == 0 {
 			x.Hit = shares[:min(mostHit, len(shares))]
@@ -26,7 +30,7 @@ func Effect(round uint32, all *api.Impact, sampled uint32, rankings ...[]*api.Sh
 	case x.Unreachable > 0:
 		x.Harm = api.Harm_HARM_UNREACHABLE
 	case 2*x.Unknown > x.Paths || x.Paths == 0: // they may yet prove to be unreachable
-	case timing{x.RttBeforeMs, x.RttAfterMs}.slower():
+	case timing{x.RttBeforeMs, x.RttAfterMs}.slower() && x.GetMinutesApart() == 0 && x.GetSlower().GetMinutesApart() == 0:
 		x.Harm = api.Harm_HARM_SLOWER
 	default:
 		x.Harm = api.Harm_HARM_REROUTED
@@ -38,22 +42,43 @@ func Effect(round uint32, all *api.Impact, sampled uint32, rankings ...[]*api.Sh
 func (s Sample) EffectOf(res *api.GetEventResponse) *api.Effect {
 	e := res.GetEvent()
 	x := Effect(e.GetRound(), s.Impact(e.GetTally().GetReported()), uint32(len(s)), res.GetTopLabels(), res.GetTopOrigins(), res.GetTopVantagePoints())
-	healed, share := 0.0, s.shares(x.Paths)
-	for i := range s {
-		if s[i].healed {
-			healed += share(&s[i])
+	share, trust := s.shares(x.Paths), s.trust()
+	count := func(part func(*move) float64) *uint32 {
+		var paths float64
+		for i := range s {
+			paths += part(&s[i]) * share(&s[i])
 		}
+		if paths == 0 {
+			return nil
+		}
+		return new(whole(paths))
 	}
-	if healed > 0 {
-		x.Healed = new(whole(healed))
-	}
+	one := map[bool]float64{true: 1}
+	x.Healed = count(func(m *move) float64 { return one[m.healed] })
+	x.AlreadyUnreachable = count(func(m *move) float64 { return one[m.earlier != nil && m.lost(1) == 0] })
+	x.NeverAnswered = count(func(m *move) float64 { return one[m.onlyUnheard()] * m.lost(trust) })
 	return x
+}
+
+// onlyUnheard reports whether silence is all that speaks for an outage of a path whose destination never answered.
+// A router that has run out of replies looks the same.
+func (m move) onlyUnheard() bool {
+	stop := cmp.Or(m.cut, &m.new.Route).Stop
+	return len(m.usual.Hops) > 0 && m.usual.Stop != route.Reached && stop != route.Unreachable && stop != route.Loop
 }
 
 // CutOff ranks the labels or, failing those, the origins or vantage points by their unreachable paths.
 // Those with the most moved paths may have lost none. The sample stands for so many paths.
 func (s Sample) CutOff(paths uint32, dir Directory) (hit []*api.Share) {
 	share := s.shares(paths)
+	spelt := wire.Spellings{}
+	for _, m := range s {
+		if m.lost(1) > 0 {
+			for key, value := range dir.Labels(m.dest) {
+				spelt.Note(wire.FoldLabel(key+"="+value), key+"="+value)
+			}
+		}
+	}
 	for _, namesOf := range []func(move) []string{dir.labelsOf, dir.originOf, vantagePointOf} {
 		for name, group := range s.groups(namesOf) {
 			var lost, weight float64
@@ -63,7 +88,7 @@ func (s Sample) CutOff(paths uint32, dir Directory) (hit []*api.Share) {
 				lost, weight = lost+n, weight+n*dir.Weight(m.dest)
 			}
 			if n := whole(lost); n > 0 {
-				hit = append(hit, &api.Share{Name: name, Paths: n, Weight: weight})
+				hit = append(hit, &api.Share{Name: cmp.Or(spelt[name], name), Paths: n, Weight: weight})
 			}
 		}
 		if len(hit) > 0 {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
 )
 
 func TestHarmIsTheWorstThatIsKnown(t *testing.T) {
@@ -17,5 +18,13 @@ func TestHarmIsTheWorstThatIsKnown(t *testing.T) {
 		if got := Effect(1, all, 500).GetHarm(); got != want {
 			t.Errorf("%v is %v, want %v", all, got, want)
 		}
+	}
+}
+
+func TestThoseWhoAreCutOffKeepTheirSpelling(t *testing.T) {
+	s, _ := Read([]*api.Path{{Destination: "240.0.9.1", OldRoute: wayOf(home), NewRoute: wayOf(dark)}})
+	dir := Directory{Labels: func(route.Addr) map[string]string { return map[string]string{"customer": "AcmeBank"} }, Weight: func(route.Addr) float64 { return 1 }}
+	if hit := s.CutOff(1, dir); hit[0].GetName() != "customer=AcmeBank" {
+		t.Errorf("got %v", hit)
 	}
 }

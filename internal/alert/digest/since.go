@@ -16,7 +16,7 @@ func (s Sample) IsCutOff(i int) bool { return s[i].lost(1) > 0 }
 // Revise takes in a route that a path has had since the event.
 func (s Sample) Revise(i int, now route.Route) {
 	switch m := &s[i]; {
-	case m.usual.Hops != nil && route.ReachOf(m.usual, now) == route.Short:
+	case m.usual.Hops != nil && route.ReachOf(m.usual, now) == route.Short && !m.asBefore(now):
 		m.since = cutOff
 	case !FadesAtBreak(m.old.Route, m.new.Route, now):
 		m.since = through
@@ -44,7 +44,12 @@ const (
 // Usual returns the route by which a path's reach is judged.
 func (s Sample) Usual(i int) route.Route { return s[i].usual }
 
-// HasStages reports whether any path counts otherwise than its new route alone says.
+// AnyCutOff reports whether any path's new route stops short.
+func (s Sample) AnyCutOff() bool { return slices.ContainsFunc(s, move.broken) }
+
+// HasStages reports whether any path counts otherwise than its old and new routes alone say.
 func (s Sample) HasStages() bool {
-	return slices.ContainsFunc(s, func(m move) bool { return m.lost(1) > 0 != m.broken() })
+	return slices.ContainsFunc(s, func(m move) bool {
+		return m.lost(1) > 0 != (m.known && route.ReachOf(m.old.Route, m.new.Route) == route.Short)
+	})
 }

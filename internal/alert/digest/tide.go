@@ -220,7 +220,7 @@ func (t *tide) start(m *move, first turn) lot {
 		return dark
 	}
 	// The round may have been given a later one's trace as the path's new route.
-	if (first.lot == dark || first.lot == rerouted) && slices.ContainsFunc(m.holds, func(h Stretch) bool { return t.soundUntil(h.From.Add(-traceLag)) }) {
+	if (first.lot == dark || first.lot == rerouted) && slices.ContainsFunc(m.holds, func(h Hold) bool { return t.soundUntil(h.From.Add(-traceLag)) }) {
 		return rerouted
 	}
 	if w := t.opening; w != nil && w.to == first.lot && w.at.Add(-traceLag) <= first.at && (!t.mixed || t.beganNear(m.dest) == w.from) {

@@ -121,8 +121,10 @@ func scaled(x *api.Effect, paths uint32) *api.Effect {
 	}
 	if paths != x.GetPaths() && x.GetPaths() > 0 {
 		out.Unreachable, out.Unknown, out.Measured = scale(x.GetUnreachable()), scale(x.GetUnknown()), min(x.GetMeasured(), paths)
-		if out.Healed != nil {
-			out.Healed = new(scale(x.GetHealed()))
+		for _, n := range []*uint32{out.Healed, out.AlreadyUnreachable, out.NeverAnswered} {
+			if n != nil {
+				*n = scale(*n)
+			}
 		}
 		if out.Slower != nil {
 			out.Slower.Paths = scale(out.Slower.Paths)

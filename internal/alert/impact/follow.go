@@ -52,14 +52,15 @@ func (d *Assessor) follow(ctx context.Context, e *api.Event, filter *api.PathFil
 	if round.Trails, err = d.Host.Trails(ctx, slices.Concat(sample, round.Others).Paths(), round.Began, round.Closed); err != nil {
 		return err
 	}
-	if round.Holds, err = d.holdsOn(ctx, e, filter, paths); err == nil {
+	if round.Holds, err = d.holdsOn(ctx, e, filter, paths, sample.AnyCutOff()); err == nil {
 		sample.Follow(round)
 	}
 	return err
 }
 
 // holdsOn finds when later rounds of other events had some of a round's paths, since a path counts in one round at a time.
-func (d *Assessor) holdsOn(ctx context.Context, e *api.Event, filter *api.PathFilter, paths []*api.Path) (map[digest.Name][]digest.Stretch, error) {
+// Their routes tell whether they took over an outage too.
+func (d *Assessor) holdsOn(ctx context.Context, e *api.Event, filter *api.PathFilter, paths []*api.Path, routes bool) (map[digest.Name][]digest.Hold, error) {
 	events, err := d.AllEvents(ctx, &api.ListEventsRequest{Since: e.GetBeganAt(), Until: e.GetClosedAt(), NoBackground: true, Filter: &api.PathFilter{VantagePoint: filter.GetVantagePoint()}})
 	if err != nil {
 		return nil, err
@@ -79,12 +80,12 @@ func (d *Assessor) holdsOn(ctx context.Context, e *api.Event, filter *api.PathFi
 	}
 	length := func(r *api.Event) uint64 { return uint64(holdOf(r).To - holdOf(r).From) } // an open one is the longest
 	slices.SortStableFunc(later, func(a, b *api.Event) int { return cmp.Compare(length(b), length(a)) })
-	holds := map[digest.Name][]digest.Stretch{}
+	holds := map[digest.Name][]digest.Hold{}
 	for _, r := range later[:min(len(later), MostLaterRounds)] {
-		err := d.EachAlsoIn(ctx, &api.ListPathsRequest{EventId: r.GetId(), Round: r.GetRound(), Filter: filter}, paths, func(p *api.Path) {
+		err := d.EachAlsoIn(ctx, &api.ListPathsRequest{EventId: r.GetId(), Round: r.GetRound(), Filter: filter, Routes: routes}, paths, func(p *api.Path) {
 			dest, _ := route.ParseAddr(p.GetDestination()) // the server has just spelt it
 			name := digest.Name{VP: route.VP(p.GetVantagePoint()), Dest: dest}
-			holds[name] = append(holds[name], holdOf(r))
+			holds[name] = append(holds[name], digest.Hold{Stretch: holdOf(r), New: host.HopsOf(p.GetNewRoute())})
 		})
 		if err != nil {
 			return nil, err

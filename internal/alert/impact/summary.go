@@ -73,11 +73,13 @@ func (d *Assessor) GetSummary(ctx context.Context, req *api.GetSummaryRequest) (
 		return nil, host.Refuse(connect.CodeInvalidArgument, "at most %d can be listed at once, not %d", host.MostRows, req.GetTop())
 	case req.GetBy() != 0 && api.Name(req.GetBy()) == "", req.GetLabelKey() != "" && req.GetBy() != api.Grouping_GROUPING_LABEL:
 		return nil, host.Refuse(connect.CodeInvalidArgument, "group by link, neighbour or label, and give a label's key only with the last")
+	case req.GetHop() != "" && req.GetOrAtAsn() && req.GetFilter().GetAsn() != 0:
+		return nil, host.Refuse(connect.CodeInvalidArgument, "ask for the events at a hop or at an AS, not both")
 	case req.GetBy() == api.Grouping_GROUPING_NEIGHBOUR && len(networks.Own) == 0:
 		return nil, inventory.ErrNoNetworks
 	}
 	res := &api.GetSummaryResponse{AsOf: wire.Stamp(now), Since: wire.Stamp(span.Since), Until: wire.Stamp(until), Step: durationpb.New(span.Step)}
-	search := &api.ListEventsRequest{Since: res.Since, Until: res.Until, Filter: req.GetFilter(), MinPaths: 1, NoBackground: !req.GetBackground(), PageSize: 1}
+	search := &api.ListEventsRequest{Since: res.Since, Until: res.Until, Filter: req.GetFilter(), Hop: req.GetHop(), MinPaths: 1, NoBackground: !req.GetBackground(), PageSize: 1}
 	first, err := d.Host.ListEvents(ctx, search)
 	if err != nil {
 		return nil, err
@@ -142,7 +144,7 @@ func (d *Assessor) roundsOfSpan(ctx context.Context, search *api.ListEventsReque
 		notes.Annotate(page)
 		for _, e := range page.GetEvents() {
 			for _, r := range e.GetRounds() {
-				if r.GetPaths() > 0 {
+				if r.GetPaths() > 0 && (search.GetHop() == "" || r.Presence != nil) {
 					rounds = append(rounds, pastRound{event: e, Round: r})
 				}
 			}
@@ -217,7 +219,7 @@ func (d *Assessor) addHarms(ctx context.Context, rounds []pastRound, req *api.Ge
 }
 
 func (d *Assessor) harmOf(ctx context.Context, key harmKey, r *api.Round, req *api.GetSummaryRequest, unwatched map[route.VP][]digest.Stretch) (h roundHarm, err error) {
-	if r.Presence != nil {
+	if r.Presence != nil && req.GetHop() == "" {
 		req = proto.CloneOf(req)
 		req.Filter.Asn = 0
 	}
@@ -245,7 +247,7 @@ func (d *Assessor) harmOf(ctx context.Context, key harmKey, r *api.Round, req *a
 
 func tolls(span digest.Span, rounds []pastRound, by api.Grouping) (*api.Toll, []*api.Toll) {
 	var all []digest.Spell
-	groups, spelt := map[string][]digest.Spell{}, wire.Spellings{}
+	groups, spelt, placeOf := map[string][]digest.Spell{}, wire.Spellings{}, placesOf(rounds)
 	for _, r := range rounds {
 		spell := r.all
 		spell.Event, spell.From, spell.To = r.event.GetId(), wire.Time(r.GetBeganAt()), wire.Time(r.GetClosedAt())
@@ -268,10 +270,10 @@ func tolls(span digest.Span, rounds []pastRound, by api.Grouping) (*api.Toll, []
 			}
 		case api.Grouping_GROUPING_NEIGHBOUR:
 			spell.Unsure = !r.GetLocality().GetSure()
-			add(show.Side(r.GetLocality()))
+			add(show.Side(placeOf(r).GetLocality()))
 		default:
 			spell.Unsure = !r.GetCause().GetSure()
-			add(show.Link(r.GetCause()))
+			add(show.Link(placeOf(r).GetCause()))
 		}
 	}
 	var rows []*api.Toll

@@ -56,8 +56,10 @@ func (d *Assessor) GetImpact(ctx context.Context, req *api.GetImpactRequest) (*a
 	if private >= 0 && req.GetFilter().GetVantagePoint() == "" {
 		res.Warnings = append(res.Warnings, fmt.Sprintf("Its private addresses, such as %s, are taken to be its own at every vantage point.", place.Hops[private]))
 	}
-	if res.GetPaths() == 0 {
-		res.Warnings = append(res.Warnings, "No route shows it. It may still carry traffic that no tracked path takes, or be hidden in a tunnel.")
+	if res.GetCannotTell() {
+		res.Warnings = append(res.Warnings, "No route has ever shown it. It may be idle, or be hidden in a tunnel and carry any number of paths.")
+	} else if res.GetPaths() == 0 {
+		res.Warnings = append(res.Warnings, "No route shows it now. It may still carry traffic that no tracked path takes, or be hidden in a tunnel.")
 	}
 	return res, nil
 }

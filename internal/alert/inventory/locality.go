@@ -69,12 +69,23 @@ func (t Territory) Locality(c *api.Cause) *api.Locality {
 	case t.Ours(near.AS) || t.Ours(far.AS):
 		l.Side = api.Side_SIDE_BORDER
 	}
+	if t.mayBeOnTheWayBack(c) {
+		return &api.Locality{Side: l.Side, DirectionUnknown: new(true)}
+	}
 	for _, as := range []route.ASN{far.AS, near.AS} {
 		if n := t.Networks.named(as); !t.Ours(as) && (l.Side == api.Side_SIDE_BORDER || n.GetRelation() != 0) {
 			l.Neighbour = n
 		}
 	}
 	return l
+}
+
+// mayBeOnTheWayBack reports whether replies stop between two other networks. The farther one picks its own way back, by any neighbour.
+func (t Territory) mayBeOnTheWayBack(c *api.Cause) bool {
+	heard, _ := route.ParseAddr(c.GetLastHeard()) // both are silent if there are none
+	unheard, _ := route.ParseAddr(c.GetFirstUnheard())
+	near, far := t.OwnerOf(heard, unheard).AS, t.OwnerOf(unheard, route.Silent).AS
+	return near != far && near != 0 && far != 0 && !t.Ours(near) && !t.Ours(far)
 }
 
 // sidesOf returns the owners of the two routers between which a cause lies.

@@ -28,12 +28,19 @@ func (d *Keeper) ListUnreturned(ctx context.Context, req *api.ListUnreturnedRequ
 		return nil, host.Refuse(connect.CodeInvalidArgument, "a round, a filter or a hop needs an event")
 	}
 	page, err := list(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	var unsure []*api.Path
 	for _, p := range page.GetPaths() {
 		if !req.GetRoutes() {
 			p.OldRoute, p.NewRoute = nil, nil
 		}
+		if !p.GetCurrent() {
+			p.Current, unsure = new(false), append(unsure, p)
+		}
 	}
-	return page, err
+	return page, d.EachAsItIs(ctx, unsure, func(p, now *api.Path) { p.Staleness = now.GetStaleness() })
 }
 
 func (d *Keeper) unreturnedOfWindow(ctx context.Context, req *api.ListUnreturnedRequest) (*api.ListPathsResponse, error) {

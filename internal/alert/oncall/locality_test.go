@@ -139,3 +139,19 @@ func TestAnEventKeepsWhatRoutersSaidAtItsPlaceAndTime(t *testing.T) {
 		t.Errorf("%d batches are kept, and only the last is recent", len(waiting))
 	}
 }
+
+func TestSilenceBetweenTwoOtherNetworksChargesNoNeighbour(t *testing.T) {
+	notes := newProvider(t).watcher.Annotator()
+	for hops, want := range map[[2]string]string{
+		{"70", "100"}: "not known whose it is: replies may be lost on the way back",
+		{"70", "71"}:  "at our border with peer AS2",
+		{"6", "70"}:   "at our border with peer AS2",
+	} {
+		c := causeOf("ROUTER <6 r70")
+		c.LastHeard, c.FirstUnheard = new("192.0.2."+hops[0]), new("192.0.2."+hops[1])
+		l := notes.Locality(c)
+		if got := strings.TrimPrefix(show.Whose(l), "perhaps "); got != want || l.GetDirectionUnknown() != (l.GetNeighbour() == nil) {
+			t.Errorf("with silence between %v it is %q: %v", hops, got, l)
+		}
+	}
+}

@@ -13,11 +13,18 @@ import (
 // Destinations writes a list of them.
 func Destinations(w io.Writer, list *api.ListDestinationsResponse) {
 	t := newTable(w, "ADDRESS", "PREFIX", "ORIGIN", "VANTAGE POINTS", "ANSWERS", "LABELS")
+	silent := 0
 	for _, d := range list.GetDestinations() {
+		if d.Answers != nil && !d.GetAnswers() && !d.GetExcluded() {
+			silent++
+		}
 		answers := either(d.Answers == nil, "not known", either(d.GetAnswers(), "yes", "no"))
 		t.row(d.GetAddress(), dash(d.GetPrefix()), dash(asName(d.GetAsn())), d.GetVantagePoints(), either(d.GetExcluded(), "excluded", answers), labels(d.GetLabels()))
 	}
 	t.Flush()
+	if silent > 0 {
+		fmt.Fprintf(w, "\nOutages of the %s that %s not answer cannot be seen. Track an address that answers.\n", Count(silent, "destination"), either(silent == 1, "does", "do"))
+	}
 	footer(w, list.GetAsOf())
 }
 

@@ -19,6 +19,9 @@ func Events(w io.Writer, list *api.ListEventsResponse) {
 		fmt.Fprintln(w, "No events.")
 		Watched(w, list.GetWatched())
 		coverage(w, list)
+		if list.GetWatched().GetPaths() > 0 {
+			fmt.Fprintln(w, "A path is one flow, so a fault on another equal-cost branch, or inside a tunnel, may not show.")
+		}
 		footer(w, list.GetAsOf())
 		return
 	}
@@ -63,9 +66,11 @@ func coverage(w io.Writer, list *api.ListEventsResponse) {
 			fmt.Fprintf(w, "The nearest tracked address is %s: search for that.\n", c.GetNearest())
 		}
 	default:
-		fmt.Fprintf(w, "Of the %s paths that match, %s were checked in the last minute, %s in the last hour and %s in the last day. Oldest check: %s.\n",
-			Number(c.GetPaths()), Number(c.GetCheckedLastMinute()), Number(c.GetCheckedLastHour()), Number(c.GetCheckedLastDay()),
-			ago(c.GetOldestCheck(), list.GetAsOf()))
+		fmt.Fprintf(w, "Of the %s paths that match, %s were checked in the last minute, %s in the last hour and %s in the last day.\n",
+			Number(c.GetPaths()), Number(c.GetCheckedLastMinute()), Number(c.GetCheckedLastHour()), Number(c.GetCheckedLastDay()))
+		if list.GetWatched().GetChecks() == nil {
+			fmt.Fprintf(w, "Oldest check: %s.\n", ago(c.GetOldestCheck(), list.GetAsOf()))
+		}
 	}
 }
 
@@ -172,6 +177,12 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 		t.row("Round trip", RoundTrip(x))
 	}
 	t.row("Suspects", Suspects(e))
+	if why := Candidates(e); why != "" {
+		t.row("Why", why)
+	}
+	if c := e.GetCause(); c.GetLastHeard() != "" {
+		t.row("Replies stop", "after "+c.GetLastHeard()+": the fault is on the way on to "+c.GetFirstUnheard()+", or on the way back from there")
+	}
 	for i, m := range e.GetRouterMessages() {
 		t.row(either(i == 0, "Routers said", ""), RouterMessage(m))
 	}
@@ -182,6 +193,7 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 	t.row("Complete", complete(tally))
 	if a := tally.GetAudit(); a != nil {
 		t.row("", fmt.Sprintf("of %s drawn at random, %s had moved. Candidates crossed a hop that was left, or lead to a moved origin", Number(a.GetSampled()), Number(a.GetMoved())))
+		t.row("", "each path is one flow: its destination's other flows may take other equal-cost branches, and are not counted")
 	}
 	if n := tally.GetShardsBehind(); n > 0 {
 		t.row("", "not counted in full: the paths of "+Count(n, "shard"))

@@ -50,7 +50,7 @@ func harm(x *api.Effect) string {
 			judged := min(x.GetSampled(), x.GetPaths()-x.GetUnknown())
 			text = estimate(x.GetUnreachable(), judged, x.GetPaths()) + " of " + text
 		}
-		text += " unreachable"
+		text += unreachable(x)
 	case api.Harm_HARM_SLOWER, api.Harm_HARM_REROUTED:
 		text += " rerouted"
 	default:
@@ -59,16 +59,30 @@ func harm(x *api.Effect) string {
 	if n := estimate(x.GetHealed(), x.GetMeasured(), x.GetPaths()); x.GetHealed() > 0 {
 		text += " (" + n + either(x.GetUnreachable() > 0, " got through again)", " unreachable earlier)")
 	}
+	if n := x.GetAlreadyUnreachable(); n > 0 {
+		text += " (" + estimate(n, x.GetSampled(), x.GetPaths()) + " cut off before it, elsewhere)"
+	}
 	if slow == nil {
 		return text
 	}
 	if text += " and "; slow.GetPaths() < x.GetPaths() {
 		text += estimate(slow.GetPaths(), x.GetTimed()+x.GetUnreachable(), x.GetPaths()) + " "
 	}
-	if text += "slower"; slow.GetMinutesApart() > 0 {
-		text += " than " + Count(slow.GetMinutesApart(), "minute") + " earlier"
+	if minutes := slow.GetMinutesApart(); minutes > 0 { // the old route may have slowed since, so the move may have helped
+		return text + fmt.Sprintf("taking %.0f ms (%.0f ms when last timed, %s earlier)", slow.GetRttAfterMs(), slow.GetRttBeforeMs(), Count(minutes, "minute"))
 	}
-	return text + fmt.Sprintf(" (%.0f ms, up from %.0f)", slow.GetRttAfterMs(), slow.GetRttBeforeMs())
+	return text + fmt.Sprintf("slower (%.0f ms, up from %.0f)", slow.GetRttAfterMs(), slow.GetRttBeforeMs())
+}
+
+// unreachable claims no outage of destinations that never answered, since only routers' replies have ceased.
+func unreachable(x *api.Effect) string {
+	switch n := x.GetNeverAnswered(); {
+	case n >= x.GetUnreachable():
+		return " with replies missing (no destination there ever answered, so traffic may still pass)"
+	case n > 0:
+		return " unreachable (" + estimate(n, x.GetSampled(), x.GetPaths()) + " never answered, and may still get traffic)"
+	}
+	return " unreachable"
 }
 
 // RoundTrip gives an event's round trips, and how many paths they rest on.
@@ -76,9 +90,11 @@ func RoundTrip(x interface {
 	GetRttBeforeMs() float64
 	GetRttAfterMs() float64
 	GetTimed() uint32
+	GetMinutesApart() uint32
 },
 ) string {
-	return fmt.Sprintf("%.1f ms before, %.1f ms after (medians of %s)", x.GetRttBeforeMs(), x.GetRttAfterMs(), Count(x.GetTimed(), "path"))
+	before := either(x.GetMinutesApart() == 0, "before", "when last timed, "+Count(x.GetMinutesApart(), "minute")+" before")
+	return fmt.Sprintf("%.1f ms %s, %.1f ms after (medians of %s)", x.GetRttBeforeMs(), before, x.GetRttAfterMs(), Count(x.GetTimed(), "path"))
 }
 
 func estimate(n, sampled, of uint32) string {
@@ -124,7 +140,7 @@ func Unmended(e *api.Event) string {
 	if !e.GetRepairUnseen() {
 		return ""
 	}
-	return " (its paths now avoid its place, so its own fault may last)"
+	return " (no repair was seen at its place, so its own fault may last)"
 }
 
 // GivenUp reports whether an event settled before its time, since its paths were removed, lost or another event's.

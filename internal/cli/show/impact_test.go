@@ -62,3 +62,31 @@ func TestASampleDoesNotSayThatAllAreBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyEvidenceOfAFaultPutsOneAtAPlace(t *testing.T) {
+	const link = "the link between 192.0.2.1 (core1) and 192.0.2.2"
+	for want, edit := range map[string]func(*api.Event){
+		"away from " + link:  func(e *api.Event) { e.Cause.Left = new(true) },
+		"onto " + link:       func(e *api.Event) { e.Cause.Left = new(false) },
+		"to or from " + link: func(*api.Event) {},
+		"on " + link:         func(e *api.Event) { e.Cause.Left, e.RouterMessages = new(true), []*api.RouterMessage{{}} },
+	} {
+		e := flap()
+		e.Effect = &api.Effect{Harm: api.Harm_HARM_REROUTED, Paths: 500}
+		if edit(e); Where(e) != want {
+			t.Errorf("got %q, want %q", Where(e), want)
+		}
+	}
+}
+
+func TestAPathSaysWhenItsOldRouteHeldAndWhyItIsNotKnownToBeBack(t *testing.T) {
+	var text strings.Builder
+	Unreturned(&text, &api.Path{
+		Current: new(false), Staleness: api.Staleness_STALENESS_VANTAGE_POINT_UNHEARD, OldRoute: &api.Route{Hops: []string{"192.0.2.1"}, MeasuredAt: wire.Stamp(1000)},
+	})
+	for _, want := range []string{"not known: its vantage point has not been heard", "last traced at 1970-01-01T00:00:01.000Z"} {
+		if !strings.Contains(text.String(), want) {
+			t.Errorf("%q is not in:\n%s", want, &text)
+		}
+	}
+}

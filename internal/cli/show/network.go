@@ -16,6 +16,9 @@ func Network(n *api.Network) string {
 
 // Side says on which side of the operator's border something is.
 func Side(l *api.Locality) string {
+	if l.GetDirectionUnknown() {
+		return "not known whose it is: replies may be lost on the way back"
+	}
 	switch l.GetSide() {
 	case api.Side_SIDE_INSIDE:
 		return "inside our network"
@@ -31,7 +34,7 @@ func Side(l *api.Locality) string {
 
 // Whose is Side, and says so if that is a guess.
 func Whose(l *api.Locality) string {
-	return either(l == nil || l.GetSure() || l.GetSide() == api.Side_SIDE_UNKNOWN, "", "perhaps ") + Side(l)
+	return either(l == nil || l.GetSure() || l.GetDirectionUnknown() || l.GetSide() == api.Side_SIDE_UNKNOWN, "", "perhaps ") + Side(l)
 }
 
 // RouterMessage writes when who said what.

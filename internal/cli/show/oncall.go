@@ -1,10 +1,13 @@
 package show
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"changewatch.dev/changewatch/api"
 )
@@ -14,22 +17,9 @@ func Alerts(w io.Writer, list *api.ListAlertsResponse) {
 	if len(list.GetAlerts())+len(list.GetNotBack())+len(list.GetNotBackClosed())+len(list.GetDegraded()) == 0 {
 		fmt.Fprintln(w, "No alerts in the last hour.")
 	} else {
-		t := newTable(w, "STATE", "OPENED", "RULES", "SUMMARY")
-		for _, window := range list.GetNotBack() {
-			t.row("firing", When(window.GetEnd()), "PathsNotBack", Aftermath(window))
-		}
-		for _, window := range list.GetNotBackClosed() {
-			t.row("closed", When(window.GetEnd()), "PathsNotBack", Aftermath(window))
-		}
-		for _, d := range list.GetDegraded() {
-			t.row(either(d.GetEndedAt() == nil, "firing", "closed"), When(d.GetAlertedAt()), strings.Join(d.GetRules(), ","), d.GetSummary())
-		}
-		for _, a := range list.GetAlerts() {
-			state := "firing"
-			if a.GetClosedAt() != nil {
-				state = "closed"
-			}
-			t.row(state, When(a.GetOpenedAt()), strings.Join(a.GetRules(), ","), a.GetSummary())
+		t := newTable(w, "STATE", "OPENED", "CLOSED", "RULES", "SUMMARY")
+		for _, a := range alertRows(list) {
+			t.row(a.state, When(a.opened), When(a.closed), strings.Join(a.rules, ","), a.summary)
 		}
 		t.Flush()
 	}
@@ -43,6 +33,33 @@ func Alerts(w io.Writer, list *api.ListAlertsResponse) {
 		fmt.Fprintf(w, "\nNotices that were given up for receiver %q: %d, the oldest from %s.\n", b.GetReceiver(), b.GetNotices(), ago(b.GetOldest(), list.GetAsOf()))
 	}
 	footer(w, list.GetAsOf())
+}
+
+type alertRow struct {
+	state          string
+	opened, closed *timestamppb.Timestamp
+	rules          []string
+	summary        string
+}
+
+// alertRows has those that fire first, and then the newest.
+func alertRows(list *api.ListAlertsResponse) (rows []alertRow) {
+	add := func(firing bool, opened, closed *timestamppb.Timestamp, rules []string, summary string) {
+		rows = append(rows, alertRow{either(firing, "firing", "closed"), opened, closed, rules, summary})
+	}
+	for _, a := range list.GetAlerts() {
+		add(a.GetClosedAt() == nil, a.GetOpenedAt(), a.GetClosedAt(), a.GetRules(), a.GetSummary())
+	}
+	for i, window := range slices.Concat(list.GetNotBack(), list.GetNotBackClosed()) {
+		add(i < len(list.GetNotBack()), window.GetEnd(), nil, []string{"PathsNotBack"}, Aftermath(window))
+	}
+	for _, d := range list.GetDegraded() {
+		add(d.GetEndedAt() == nil, d.GetAlertedAt(), d.GetEndedAt(), d.GetRules(), d.GetSummary())
+	}
+	slices.SortStableFunc(rows, func(a, b alertRow) int {
+		return cmp.Or(cmp.Compare(b.state, a.state), b.opened.AsTime().Compare(a.opened.AsTime()))
+	})
+	return rows
 }
 
 // Aftermath says in a line how a window ended.

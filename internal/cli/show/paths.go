@@ -75,14 +75,28 @@ func formatPage(page *api.ListPathsResponse, heading, asJSON bool) formatted {
 
 // Path writes one path, with whichever routes it has.
 func Path(w io.Writer, p *api.Path) {
-	state := cmp.Or(api.Name(p.GetState()), api.Name(p.GetStaleness()), "current")
+	writePath(w, p, cmp.Or(api.Name(p.GetState()), api.Name(p.GetStaleness()), "current"))
+}
+
+// Unreturned writes a path that is not known to be back: on another route, or not known and why.
+func Unreturned(w io.Writer, p *api.Path) {
+	writePath(w, p, either(p.GetCurrent(), "on another route", "not known: "+cmp.Or(staleness[p.GetStaleness()], "it has yet to be traced")))
+}
+
+func writePath(w io.Writer, p *api.Path, state string) {
 	fmt.Fprintf(w, pathColumns, p.GetVantagePoint(), p.GetDestination(), state)
 	for i, r := range [...]*api.Route{p.GetRoute(), p.GetOldRoute(), p.GetNewRoute()} {
 		if r != nil {
-			fmt.Fprintf(w, "  %s  %s\n", [...]string{"via", "old", "new"}[i], inline(r))
+			fmt.Fprintf(w, "  %s  %s\n", [...]string{"via", "old", "new"}[i], inline(r)+either(i == 1, lastTraced(r), ""))
 		}
 	}
 	if p.GetOldRoute() != nil && p.GetNewRoute() == nil && p.GetState() == api.PathState_PATH_STATE_INFERRED_CHANGED {
-		fmt.Fprintln(w, "  new  not known yet")
+		fmt.Fprintln(w, "  new  not known")
 	}
+}
+
+// lastTraced dates an old route, which the path may have left unseen before the event.
+func lastTraced(r *api.Route) string {
+	at := cmp.Or(r.GetMeasuredAt(), r.GetLastTracedAt())
+	return either(at == nil, "", ", last traced at "+When(at))
 }

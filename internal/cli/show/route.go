@@ -19,7 +19,7 @@ var staleness = map[api.Staleness]string{
 	api.Staleness_STALENESS_JUST_RESUMED:          "probing has only just resumed",
 	api.Staleness_STALENESS_DOUBTED:               "a probe was answered by another hop",
 	api.Staleness_STALENESS_OUT_OF_TOUCH:          "a server has lost touch with the rest, and may not know of an event",
-	api.Staleness_STALENESS_SUSPECTED:             "an event has moved it or may have, and no trace has settled that yet",
+	api.Staleness_STALENESS_SUSPECTED:             "it may have moved or come back, and a further probe has yet to confirm its route",
 	api.Staleness_STALENESS_PAST:                  "this is its route at the time asked for",
 	api.Staleness_STALENESS_NO_ROUTE:              "it has no measured route",
 }

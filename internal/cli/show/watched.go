@@ -1,6 +1,7 @@
 package show
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -34,8 +35,10 @@ func Watched(w io.Writer, x *api.Watched) {
 		return
 	case length == 0:
 		fmt.Fprintln(w, "Not watched: that time is before any probing, or still to come.")
-	case share == 1:
+	case share == 1 && allChecked(x):
 		fmt.Fprintf(w, "Watched for all of %s.\n", period)
+	case share == 1:
+		fmt.Fprintf(w, "Probing ran without a break for %s.\n", period)
 	case share == 0:
 		fmt.Fprintf(w, "Not known to be watched for any of %s, so changes may have gone unseen:\n", period)
 	default:
@@ -53,5 +56,34 @@ func Watched(w io.Writer, x *api.Watched) {
 	t.Flush()
 	if n := x.GetMoreGaps(); n > 0 {
 		fmt.Fprintf(w, "  and %s.\n", Count(n, "smaller gap"))
+	}
+	if x.GetChecks() != nil && length > 0 {
+		checks(w, x)
+	}
+}
+
+func allChecked(x *api.Watched) bool {
+	return x.GetChecks().GetSampled() == x.GetPaths() && x.GetChecks().GetDuring() == x.GetPaths()
+}
+
+// checks writes which paths were probed themselves, and which cannot show an outage.
+func checks(w io.Writer, x *api.Watched) {
+	c := x.GetChecks()
+	some := func(n uint64, what string) string {
+		return either(n == 0, "", either(c.GetSampled() < x.GetPaths(), "about ", "")+Number(n)+what)
+	}
+	oldest := either(c.GetOldest() == nil, "", " The oldest check is from "+When(c.GetOldest())+".")
+	if allChecked(x) {
+		fmt.Fprintf(w, "Every path was checked in that time (%s).%s\n", Number(x.GetPaths()), oldest)
+	} else {
+		fmt.Fprintf(w, "Of %s, %s.%s A change of only a few paths may have gone unseen.\n", Count(x.GetPaths(), "path"), join(", ",
+			cmp.Or(some(c.GetDuring(), ""), "none")+" had their last check in that time", some(c.GetAfter(), " after it"),
+			some(c.GetBefore(), " before it"), some(c.GetNever(), " none yet")), oldest)
+	}
+	if n := some(c.GetStopped(), ""); n != "" {
+		fmt.Fprintf(w, "Paths that are refused, loop or go dark now: %s.\n", n)
+	}
+	if n := some(c.GetSilent(), ""); n != "" {
+		fmt.Fprintf(w, "Paths whose destinations do not answer: %s. Outages of those cannot be seen. Track an address that answers.\n", n)
 	}
 }

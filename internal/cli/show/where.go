@@ -19,13 +19,18 @@ func Where(e *api.Event) string {
 func place(e *api.Event) string {
 	c := e.GetCause()
 	ends, ases := c.GetEnds(), c.GetAsns()
+	on, at := "on ", "at "
+	if onlyMoved(e) {
+		on = either(c.Left == nil, "to or from ", either(c.GetLeft(), "away from ", "onto "))
+		at = on
+	}
 	switch kind := c.GetKind(); {
 	case kind == api.CauseKind_CAUSE_KIND_LINK && len(ends) > 0:
-		return link(ends)
+		return on + link(ends)
 	case kind == api.CauseKind_CAUSE_KIND_ROUTER && len(ends) > 0:
-		return "at router " + address(ends[0])
+		return at + "router " + address(ends[0])
 	case kind == api.CauseKind_CAUSE_KIND_BORDER && len(ases) >= 2:
-		return join(", ", "at the border of "+asName(ases[0])+" and "+asName(ases[1]), link(ends))
+		return join(", on ", at+"the border of "+asName(ases[0])+" and "+asName(ases[1]), link(ends))
 	case kind == api.CauseKind_CAUSE_KIND_ORIGIN && len(ases) > 0:
 		return "in the routes to " + asName(ases[0])
 	case kind == api.CauseKind_CAUSE_KIND_BALANCER:
@@ -34,17 +39,34 @@ func place(e *api.Event) string {
 	return cmp.Or(near(e.GetSuspects()), near(ends))
 }
 
+// onlyMoved reports whether nothing shows a fault at an event's place: no path was seen to stop there, and no router spoke of it.
+func onlyMoved(e *api.Event) bool {
+	x := e.GetEffect()
+	return x != nil && e.GetCause() != nil && x.GetUnreachable()+x.GetHealed() == 0 && e.GetCause().LastHeard == nil && len(e.GetRouterMessages()) == 0
+}
+
+// Candidates says what would have moved paths so, if nothing shows a fault at the event's place.
+func Candidates(e *api.Event) string {
+	switch c := e.GetCause(); {
+	case !onlyMoved(e) || c.Left == nil || c.GetKind() == api.CauseKind_CAUSE_KIND_ORIGIN || c.GetKind() == api.CauseKind_CAUSE_KIND_BALANCER:
+		return ""
+	case c.GetLeft():
+		return "that place, or a router at it, failed or was drained; or another way became better"
+	}
+	return "that place is new or became better; or the old way failed or was drained"
+}
+
 func link(ends []*api.Suspect) string {
 	switch len(ends) {
 	case 0:
 		return ""
 	case 1:
 		if ends[0].GetRouterOnly() {
-			return "on a link of " + hop(ends[0])
+			return "a link of " + hop(ends[0])
 		}
-		return "on the link into " + hop(ends[0])
+		return "the link into " + hop(ends[0])
 	}
-	return "on the link between " + hop(ends[0]) + " and " + hop(ends[1])
+	return "the link between " + hop(ends[0]) + " and " + hop(ends[1])
 }
 
 func near(hops []*api.Suspect) string {

@@ -12,7 +12,11 @@ import (
 
 // Work writes what crosses a place, and where that has gone before.
 func Work(w io.Writer, r *api.GetImpactResponse) {
-	fmt.Fprintf(w, "It carries %s%s.\n", Count(r.GetPaths(), "path"), either(r.GetWeight() == float64(r.GetPaths()), "", " of weight "+strconv.FormatFloat(r.GetWeight(), 'f', -1, 32)))
+	if r.GetCannotTell() {
+		fmt.Fprintln(w, "Cannot tell what it carries.")
+	} else {
+		fmt.Fprintf(w, "It carries %s%s.\n", Count(r.GetPaths(), "path"), either(r.GetWeight() == float64(r.GetPaths()), "", " of weight "+strconv.FormatFloat(r.GetWeight(), 'f', -1, 32)))
+	}
 	some := func(n uint32) string { return estimate(n, r.GetSampled(), r.GetPaths()) }
 	part := func(n uint32, what string) string { return either(n == 0, "", some(n)+" "+what) }
 	if len(r.GetDetours()) > 0 {

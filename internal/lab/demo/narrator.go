@@ -23,7 +23,7 @@ type telling struct {
 
 func (n *narrator) follow(ctx context.Context) {
 	for cursor := ""; stage.Sleep(ctx, 200*time.Millisecond); {
-		for update, err := range n.Client.Watch(ctx, &api.WatchEventsRequest{Cursor: cursor}) {
+		for update, err := range n.Client.Watch(ctx, &api.WatchEventsRequest{Cursor: cursor, Effects: true}) {
 			if err != nil {
 				break
 			}
@@ -45,7 +45,7 @@ func (n *narrator) tell(e *api.Event) {
 		}
 		return
 	case !known:
-		n.Sayf("cluster: event %d opens %s", e.Id, show.Where(e))
+		n.Sayf("cluster: event %d opens (%s)", e.Id, show.Where(e))
 		last = telling{at: now.at - time.Hour}
 		n.told[e.Id] = last
 	}

@@ -181,7 +181,7 @@ var coverageOp = newOp("coverage", func(r *read, q *choice) (*api.Coverage, erro
 			}
 			for d := range routeset.Dests(paths) {
 				res.Paths++
-				if _, checked := s.VPs()[vp].Routes.Times(d); checked != 0 {
+				if checked, _ := lastCheck(s.VPs()[vp].Routes, d); checked != 0 {
 					oldest = min(oldest, checked)
 					count(&res.CheckedLastMinute, checked, time.Minute)
 					count(&res.CheckedLastHour, checked, time.Hour)

@@ -51,7 +51,7 @@ func (s *Service) ListChanges(ctx context.Context, req *api.ListChangesRequest) 
 		return len(part.GetChanges()), part.GetNextPageToken(), err
 	})
 	if err == nil && req.GetPageToken() == "" {
-		res.Watched, err = a.watched(f, q.Since, q.Until)
+		res.Watched, err = a.watchedAndChecked(f, q.Since, q.Until)
 	}
 	if err != nil {
 		return nil, err

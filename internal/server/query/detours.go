@@ -105,20 +105,17 @@ func (r *read) recall(place *border.Place, sets map[route.VP]*roaring.Bitmap) (s
 	return sample, err
 }
 
-// roundsAt returns the latest rounds whose cause is at a place or else beside it, or whose paths left it, and an event that is going on anywhere, if there is one.
-func (a *answer) roundsAt(place *border.Place, at func(*api.Cause) bool) (rounds []*event.Event, open event.ID, err error) {
+// roundsAt returns the latest rounds whose cause is at a place or else beside it, or whose paths left it.
+func (a *answer) roundsAt(place *border.Place, at func(*api.Cause) bool) (rounds []*event.Event, err error) {
 	next, origins := event.ID(math.MaxUint64), place.Owners.Origins
 	touches := func(end route.Addr) bool { return slices.Contains(place.Hops, end) }
 	var beside []*event.Event
 	for scanned := 0; next != 0 && scanned < mostEventsScanned; {
 		var events []*event.Event
 		if events, next, err = a.candidates(&api.ListEventsRequest{NoBackground: true}, search{}, next); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		for _, e := range events {
-			if e.Status == event.Open {
-				open = cmp.Or(open, e.ID)
-			}
 			// A cause may be a wrong guess, such as the link that the paths went to.
 			left := slices.ContainsFunc(e.Leads, func(l event.Lead) bool { return touches(l.Hop) })
 			for _, r := range eventMessage(e, origins).GetRounds() {
@@ -135,7 +132,7 @@ func (a *answer) roundsAt(place *border.Place, at func(*api.Cause) bool) (rounds
 	slices.SortFunc(rounds, newestFirst)
 	slices.SortFunc(beside, newestFirst)
 	rounds = append(rounds, beside...)
-	return rounds[:min(len(rounds), roundsRecalled)], open, nil
+	return rounds[:min(len(rounds), roundsRecalled)], nil
 }
 
 // recallRounds adds what rounds know of a sample. Most paths of a large one are never traced, so their histories lack it.

@@ -54,17 +54,19 @@ func eventMessage(e *event.Event, origins *asn.Table) *api.Event {
 	out := &api.Event{
 		Id: uint64(e.ID), Status: api.EventStatus(e.Status), Round: uint32(e.Round), MergedInto: uint64(e.Into),
 		FirstSeen: wire.Stamp(e.FirstSeen), BeganAt: wire.Stamp(e.Began), OpenedAt: wire.Stamp(e.Opened), ClosedAt: wire.Stamp(e.Closed),
-		Background: e.Background, RepairUnseen: e.RepairUnseen, Suspects: suspects(e.Suspects, origins), Cause: causeMessage(e.Cause, origins),
+		Background: e.Background, RepairUnseen: e.RepairUnseen, Suspects: suspects(e.Suspects, origins), Cause: directed(causeMessage(e.Cause, origins), e.Leads, e.Example),
 	}
 	for number := e.Round - len(e.Rounds); number <= e.Round; number++ {
 		if r, _ := e.RoundOf(number); r.Opened != 0 {
 			out.Rounds = append(out.Rounds, &api.Round{
-				Number: uint32(number), BeganAt: wire.Stamp(r.Began), ClosedAt: wire.Stamp(r.Closed), Cause: causeMessage(r.Cause, origins),
-				RepairUnseen: r.RepairUnseen,
+				Number: uint32(number), BeganAt: wire.Stamp(r.Began), ClosedAt: wire.Stamp(r.Closed), RepairUnseen: r.RepairUnseen,
+				Cause: directed(causeMessage(r.Cause, origins), r.Leads, e.Example),
 			})
 		}
 	}
-	surround(out, e.Example)
+	if surround(out, e.Example); e.Dark {
+		silence(out, e.Example)
+	}
 	return out
 }
 

@@ -32,6 +32,9 @@ type impactPart struct {
 	Victims  *victims
 	Sample   []recalled
 	Unrouted uint64
+	Shift    shift
+	// NeverSeen says that no route of the shard has ever shown one of the place's hops.
+	NeverSeen bool
 }
 
 // Crossing returns the paths that cross a place, with the ways around it that they have been seen to take. at says whether a cause is there.
@@ -55,7 +58,12 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, at func(*api
 	var all []*victims
 	var sample []recalled
 	var unrouted uint64
+	var moved shift
+	neverSeen := place.Neighbour == 0
 	for _, part := range parts {
+		sh := part.Shift
+		moved = shift{moved.Off + sh.Off, moved.On + sh.On, max(moved.Event, sh.Event), moved.Estimated || sh.Estimated}
+		neverSeen = neverSeen && part.NeverSeen
 		all, sample, unrouted = append(all, part.Victims), append(sample, part.Sample...), unrouted+part.Unrouted
 		for _, l := range part.Victims.VPs {
 			res.Paths += l.Paths
@@ -64,7 +72,7 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, at func(*api
 	rankAll(all, top, ranks)
 	res.Weight, res.TopLabels, res.TopOrigins, res.TopVantagePoints = ranks.Weight, ranks.TopLabels, ranks.TopOrigins, ranks.TopVantagePoints
 	res.LeftOut, place.Owners.Origins = ranks.LeftOut, a.origins()
-	rounds, open, err := a.roundsAt(&place, at)
+	rounds, err := a.roundsAt(&place, at)
 	if err == nil {
 		err = a.recallRounds(&place, at, rounds, f.VP, sample)
 	}
@@ -75,16 +83,33 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, at func(*api
 	if unrouted > 0 {
 		res.Warnings = append(res.Warnings, fmt.Sprintf("Paths that have no route yet, and are not counted: %d.", unrouted))
 	}
-	if i := slices.IndexFunc(rounds, func(e *event.Event) bool {
-		return e.Status == event.Undone && s.store.Now().Sub(e.Closed) < event.SettleAfter
-	}); i >= 0 {
-		res.Warnings = append(res.Warnings, fmt.Sprintf("Event %d ended lately. A path that was last traced on its detour is not counted.", rounds[i].ID))
+	if neverSeen && res.Paths == 0 {
+		res.CannotTell = new(true)
 	}
-	if open != 0 {
-		res.Warnings = append(res.Warnings, fmt.Sprintf("Event %d is going on. A path that it has moved counts where it was last traced.", open))
+	if moved.Event != 0 {
+		res.MovedOff, res.MovedOn = new(moved.Off), new(moved.On)
+	}
+	if warning := stirred(rounds, moved, s.store.Now()); warning != "" {
+		res.Warnings = append(res.Warnings, warning)
 	}
 	res.AsOf = a.asOf()
 	return res, nil
+}
+
+// stirred says what events do to the count of a place's paths, given the latest rounds there.
+func stirred(rounds []*event.Event, moved shift, now route.Time) string {
+	open := slices.IndexFunc(rounds, func(e *event.Event) bool { return e.Status == event.Open })
+	undone := slices.IndexFunc(rounds, func(e *event.Event) bool { return e.Status == event.Undone && now.Sub(e.Closed) < event.SettleAfter })
+	switch about := map[bool]string{true: "about "}[moved.Estimated]; {
+	case moved.Event != 0:
+		return fmt.Sprintf("Event %d is going on. By their predicted routes, paths that have moved off it since their last traces are left out (%s%d), and those that have moved onto it count (%s%d).",
+			moved.Event, about, moved.Off, about, moved.On)
+	case open >= 0:
+		return fmt.Sprintf("Event %d is going on. A path that it has moved to a route that is not known counts where it was last traced.", rounds[open].ID)
+	case undone >= 0:
+		return fmt.Sprintf("Event %d ended lately. A path that was last traced on its detour is not counted.", rounds[undone].ID)
+	}
+	return ""
 }
 
 var impactOp = newOp("impact", func(r *read, q *impactQuestion) (*impactPart, error) {
@@ -94,7 +119,7 @@ var impactOp = newOp("impact", func(r *read, q *impactQuestion) (*impactPart, er
 	lo, hi, errVPs := r.vantagePoints(q.Filter.VP)
 	frontier, err := r.border(&place)
 	err = cmp.Or(errDests, errVPs, err)
-	sets, from := map[route.VP]*roaring.Bitmap{}, r.sources(q.Filter)
+	sets, moved, from := map[route.VP]*roaring.Bitmap{}, map[route.VP]*roaring.Bitmap{}, r.sources(q.Filter)
 	var addrs []route.Addr
 	for index := lo; index < hi && err == nil; index++ {
 		err = r.step(func(s *shard.State) error {
@@ -106,9 +131,18 @@ var impactOp = newOp("impact", func(r *read, q *impactQuestion) (*impactPart, er
 			for _, hop := range place.Hops {
 				paths.Or(vp.Routes.Through(hop))
 			}
-			sets[vp.Name] = dests.at(vp).narrow(paths)
+			sets[vp.Name], moved[vp.Name] = dests.at(vp).narrow(paths), dests.at(vp).narrow(r.movedNow(vp))
 			part.Unrouted += dests.at(vp).narrow(vp.Routes.Unrouted().Clone()).GetCardinality()
 			_, addrs = s.Table().Numbered()
+			return nil
+		})
+	}
+	if err == nil {
+		part.Shift, err = r.followMoves(&place, sets, moved)
+	}
+	if err == nil {
+		err = r.hold(func(s *shard.State) error {
+			part.NeverSeen = !slices.ContainsFunc(place.Hops, func(hop route.Addr) bool { _, seen := s.Table().HopID(hop); return seen })
 			return nil
 		})
 	}

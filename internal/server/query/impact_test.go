@@ -3,16 +3,21 @@ package query_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
+	"changewatch.dev/changewatch/internal/route/detour"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -75,7 +80,9 @@ func TestTheIndexFindsThePathsWhoseRoutesCrossABorder(t *testing.T) {
 
 func TestImpactRecallsARoundWhoseCauseWasGuessedWrong(t *testing.T) {
 	w := newWorld(t)
-	e := *w.westFails()
+	opened := w.westFails()
+	w.undo(opened) // while it is open, its paths do not cross the place
+	e := *w.cat.Events().Get(opened.ID)
 	rerouted := func(guess route.Addr) uint32 {
 		e.Cause = event.Cause{Kind: event.LinkCause, Ends: []route.Addr{gateway, guess}}
 		w.put(e)
@@ -84,6 +91,53 @@ func TestImpactRecallsARoundWhoseCauseWasGuessedWrong(t *testing.T) {
 	}
 	if right, wrong := rerouted(west), rerouted(bypass); right == 0 || wrong != right {
 		t.Errorf("%d paths have a detour after a wrong guess, and %d after a right one", wrong, right)
+	}
+}
+
+func TestImpactCountsMovedPathsWhereTheyAreNow(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		at := func(hop route.Addr) *api.GetImpactResponse {
+			return must(s.Crossing(t.Context(), border.Place{Hops: []route.Addr{hop}}, nowhere, &api.GetImpactRequest{}))
+		}
+		w.undo(w.westFails())
+		w.trace(0, 0, west, shard.Undo, 1)
+		e := w.sight(via(west, 0), via(bypass, 0), 1)
+		way, _ := detour.Traced("", via(west, 0), via(bypass, 0), nil)
+		for vp := range vps {
+			w.update(vp, shard.EventUpdate{ID: e.ID, Round: e.Round, Began: e.Began, Detours: []detour.Detour{way}})
+			w.move(e, vp, ledger.InferredChanged, roaring.BitmapOf(2, 4, 6))
+		}
+		left, taken, beyond := at(west), at(bypass), at(edge)
+		want(t, "the paths of the old way, the new, and a hop beyond both", fmt.Sprint(left.Paths, taken.Paths, beyond.Paths), "985 15 2000")
+		want(t, "those that moved", fmt.Sprint(left.GetMovedOff(), taken.GetMovedOn(), len(taken.TopLabels), len(left.TopLabels)), "15 15 1 0")
+		want(t, "warnings", fmt.Sprint(len(left.Warnings), strings.Contains(left.Warnings[0], "is going on")), "1 true")
+	})
+}
+
+func TestImpactCannotTellOfAHopThatNoRouteHasShown(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		cannotTell := func(hop route.Addr, prefix string) bool {
+			res := must(s.Crossing(t.Context(), border.Place{Hops: []route.Addr{hop}}, nowhere, &api.GetImpactRequest{Filter: &api.PathFilter{Prefix: prefix}}))
+			want(t, "paths", res.Paths, 0)
+			return res.GetCannotTell()
+		}
+		want(t, "of a hop that a tunnel may hide", cannotTell(bypass, ""), true)
+		want(t, "of one that other paths show", cannotTell(east, dest(0).String()), false)
+	})
+}
+
+// BenchmarkImpact times one answer while an event has 3 million paths.
+func BenchmarkImpact(b *testing.B) {
+	w, _ := largeEvent(b, 15_000)
+	s := query.New(w.still())
+	for name, hop := range map[string]route.Addr{"left": west, "taken": bypass, "elsewhere": east} {
+		b.Run(name, func(b *testing.B) {
+			paths := uint32(0)
+			for b.Loop() {
+				paths = must(s.Crossing(b.Context(), border.Place{Hops: []route.Addr{hop}}, nowhere, &api.GetImpactRequest{})).GetPaths()
+			}
+			b.ReportMetric(float64(paths), "paths")
+		})
 	}
 }
 

@@ -124,7 +124,7 @@ func TestEventsAreFiltered(t *testing.T) {
 		quiet := list(&api.ListEventsRequest{Filter: &api.PathFilter{Prefix: dest(3).String()}})
 		want(t, "events of a quiet destination", len(quiet.GetEvents()), 0)
 		c := quiet.GetCoverage()
-		want(t, "coverage", fmt.Sprint(c.GetPaths(), c.GetCheckedLastMinute(), c.GetCheckedLastDay()), "5 1 5")
+		want(t, "coverage", fmt.Sprint(c.GetPaths(), c.GetCheckedLastMinute(), c.GetCheckedLastDay()), "5 1 1") // the rest were only imported
 	})
 }
 

@@ -31,6 +31,16 @@ const (
 type watchedQuestion struct {
 	Filter       filter
 	Since, Until route.Time
+	// Checks asks which paths were probed themselves. UpToNow says that Until is only when the question was put.
+	Checks, UpToNow bool
+}
+
+// end returns the time after which a check is outside the span.
+func (q *watchedQuestion) end() route.Time {
+	if q.UpToNow {
+		return routeset.MaxTime
+	}
+	return q.Until
 }
 
 // watchedVP is one vantage point's part of the answer.
@@ -38,27 +48,35 @@ type watchedVP struct {
 	Name   route.VP
 	Paths  uint64
 	Losses []watched.Loss
+	Checks checks `cbor:",omitzero"`
 }
 
 // watched says how much of a span the paths that pass a filter were watched for. Either time may be zero.
 func (a *answer) watched(f filter, since, until route.Time) (*api.Watched, error) {
-	return a.watchedAfter(0, f, since, until)
+	return a.watchedAfter(0, watchedQuestion{Filter: f, Since: since, Until: until})
 }
 
-// watchedForEvents is watched for an answer about events, which may be gone while a shard still has its record of watching.
+// watchedAndChecked is watched for an answer that may have found nothing, and so must say which paths were probed themselves.
+func (a *answer) watchedAndChecked(f filter, since, until route.Time) (*api.Watched, error) {
+	return a.watchedAfter(0, watchedQuestion{Filter: f, Since: since, Until: until, Checks: true})
+}
+
+// watchedForEvents is watchedAndChecked for an answer about events, which may be gone while a shard still has its record of watching.
 func (a *answer) watchedForEvents(f filter, since, until route.Time) (*api.Watched, error) {
 	var kept route.Time
 	if err := a.catalog(func(c *catalog.State) { kept = c.Pruned() }); err != nil {
 		return nil, err
 	}
-	return a.watchedAfter(kept, f, since, until)
+	return a.watchedAfter(kept, watchedQuestion{Filter: f, Since: since, Until: until, Checks: true})
 }
 
 // watchedAfter takes all before a time to be before the history.
-func (a *answer) watchedAfter(kept route.Time, f filter, since, until route.Time) (*api.Watched, error) {
-	until = notAfter(until, a.store.Now())
-	kept = min(kept, until)
-	parts, err := watchedOp.askAll(a, a.shardsOf(f.VP), &watchedQuestion{f, since, until})
+func (a *answer) watchedAfter(kept route.Time, q watchedQuestion) (*api.Watched, error) {
+	now := a.store.Now()
+	q.Until = notAfter(q.Until, now)
+	f, since, until := q.Filter, q.Since, q.Until
+	kept, q.UpToNow = min(kept, until), now.Sub(until) < sameGap
+	parts, err := watchedOp.askAll(a, a.shardsOf(f.VP), &q)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +95,7 @@ func (a *answer) watchedAfter(kept route.Time, f filter, since, until route.Time
 		vp.Losses = append(vp.Losses, gone)
 	}
 	res := watchedMessage(since, until, all)
-	res.StandIn = f.standInName
+	res.StandIn, res.Checks = f.standInName, checksMessage(all)
 	return res, nil
 }
 
@@ -89,7 +107,7 @@ func (s *Service) Lapses(ctx context.Context, of *api.PathFilter, since route.Ti
 	if err != nil {
 		return nil, err
 	}
-	parts, err := watchedOp.askAll(a, a.shardsOf(f.VP), &watchedQuestion{f, since, s.store.Now()})
+	parts, err := watchedOp.askAll(a, a.shardsOf(f.VP), &watchedQuestion{Filter: f, Since: since, Until: s.store.Now()})
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +153,11 @@ var watchedOp = newOp("watched", func(r *read, q *watchedQuestion) (*[]watchedVP
 			vp := s.VPs()[index]
 			record := s.Watched(vp, max(r.store.Judged(r.index), q.Until))
 			if paths := dests.at(vp).narrow(roaring.Or(vp.Routes.Tracked(), record.Paths.TrackedAfter(q.Since))); !paths.IsEmpty() && from(vp.Name) {
-				res = append(res, watchedVP{vp.Name, paths.GetCardinality(), record.Losses(q.Since, q.Until, paths, s.Excluded())})
+				its := watchedVP{Name: vp.Name, Paths: paths.GetCardinality(), Losses: record.Losses(q.Since, q.Until, paths, s.Excluded())}
+				if q.Checks {
+					its.Checks = readChecks(vp.Routes, s.Table(), paths, max(checksRead/(hi-lo), fewestChecksRead), q.Since, q.end())
+				}
+				res = append(res, its)
 			}
 			return nil
 		})
@@ -159,7 +181,7 @@ func (p heldPath) watched(since, until route.Time) (*api.Watched, error) {
 		}
 		losses = slices.DeleteFunc(losses, func(l watched.Loss) bool { return l.To <= l.From })
 	}
-	return watchedMessage(since, until, []watchedVP{{p.vp.Name, 1, losses}}), nil
+	return watchedMessage(since, until, []watchedVP{{Name: p.vp.Name, Paths: 1, Losses: losses}}), nil
 }
 
 func watchedMessage(since, until route.Time, vps []watchedVP) *api.Watched {

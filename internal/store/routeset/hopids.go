@@ -18,3 +18,13 @@ func (s *Set) HopIDs(d Dest, buf []HopID) (hops []HopID, ending Ending) {
 	slices.Reverse(buf)
 	return buf, ending
 }
+
+// Ending returns how the route to d ends, without reading its hops.
+func (s *Set) Ending(d Dest) (ending Ending) {
+	if p, ok := s.overlay.get(d); ok {
+		return p.ending
+	} else if p, ok := s.tree.Pos(d); ok {
+		return s.tree.endingOf(p)
+	}
+	return ending
+}

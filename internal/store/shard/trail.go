@@ -36,6 +36,11 @@ func (s *State) Trails(vp *VantagePoint, dests []routeset.Dest, since, until rou
 			case route.ReachOf(t.Usual, p.Route) == route.AsFar, filledIn:
 				t.Usual, changed = p.Route.Clone(), false
 			}
+			if p.At < since && p.kind != asideRow && !p.Mixed {
+				if t.Last = (route.Route{}); p.Route.Stop.Broken() {
+					t.Last = p.Route.Clone()
+				}
+			}
 		}
 		t.Removals = vp.past.removalsOf(d, since, until)
 		visit(t)
