@@ -63,6 +63,7 @@ type hedged struct{ moving }
 func (h *hedged) ListEvents(_ context.Context, req *api.ListEventsRequest) (*api.ListEventsResponse, error) {
 	res := &api.ListEventsResponse{AsOf: minute(290), Coverage: &api.Coverage{Paths: 5000}, Watched: &api.Watched{
 		Since: minute(0), Until: minute(290), Paths: 5000, Gaps: []*api.Gap{{Since: minute(0), Until: minute(1), Reason: api.GapReason_GAP_REASON_UNDISCOVERED}},
+		Checks: &api.Checks{Sampled: 5000, During: 5000},
 	}}
 	if e := h.event(3, 0); req.GetOrAtAsn() || req.GetHop() != "" {
 		e.AtAsn, e.Rounds[0].Presence, res.Events = req.GetOrAtAsn(), api.Presence_PRESENCE_PERHAPS.Enum(), []*api.Event{e}

@@ -61,7 +61,7 @@ export async function picksAny(filter: Filter, call: CallOptions): Promise<boole
   }
 }
 
-/** Reads text with the cluster's help: a bare number or name may be a label's value, and a label may hold spaces or be several. */
+/** Reads text with the cluster's help: a number, a name or even key=value may be a label's value, and a label may hold spaces or be several. */
 export async function readFilter(text: string, call: CallOptions): Promise<Filter> {
   const [filter, label] = [filterOf(text), filterOf(labelText(text))];
   const isName = !!text && filter.vantagePoint === text;
@@ -69,6 +69,7 @@ export async function readFilter(text: string, call: CallOptions): Promise<Filte
   if (vantagePoint) return { vantagePoint };
   if (isName) return (await picksAny(label, call)) ? label : filter;
   if (isNumber(text)) return (await picksAny(label, call)) && !(await picksAny(filter, call)) ? label : filter;
+  if (filter.labels && !text.startsWith("*=") && !(await picksAny(filter, call)) && (await picksAny(label, call))) return label;
   const [key = "", value = ""] = Object.entries(filter.labels ?? {})[0] ?? [];
   if (!/\s|,.*=/.test(key + value) || (await picksAny(filter, call))) return filter;
   const parts = text.split(/[\s,]+(?=[^\s,=]+=)/);
@@ -107,6 +108,14 @@ export async function narrowing(
   const filter = await readFilter(text, call);
   const isHop = isAddress(text) && !(await api.countPaths({ ...among, filter }, call)).paths;
   return isHop ? { through: text } : { filter };
+}
+
+/** Reads a filter that may also name a router or port of the inventory, or any hop by its mark. */
+export async function readPlaceOrFilter(text: string, call: CallOptions): Promise<Narrowing> {
+  if (text.startsWith(hopMark) && text !== hopMark) return { through: text.slice(hopMark.length) };
+  const filter = await readFilter(text, call);
+  if (!text || filter.vantagePoint !== text) return { filter };
+  return byName(text, call);
 }
 
 async function byName(name: string, call: CallOptions): Promise<Narrowing> {

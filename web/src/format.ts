@@ -77,7 +77,7 @@ export const whyStale: Record<Staleness, string> = {
   [Staleness.UNSPECIFIED]: "",
   [Staleness.VANTAGE_POINT_UNHEARD]: "its vantage point has not been heard for 5 s",
   [Staleness.DOUBTED]: "a probe was answered by another hop",
-  [Staleness.SUSPECTED]: "an event or its undo may have moved it, and no trace has settled that yet",
+  [Staleness.SUSPECTED]: "it may have moved or come back, and a further probe has yet to confirm its route",
   [Staleness.OUT_OF_TOUCH]: "its server has not heard of events for some seconds",
   [Staleness.PAUSED]: "probing is paused",
   [Staleness.EXCLUDED]: "its destination is excluded from probing",

@@ -64,7 +64,12 @@ export function useLive<T extends { asOf?: Timestamp }>(
       return age();
     };
     void (async () => {
-      while (!stop.signal.aborted) await rest(Math.max(every - (await poll()), every / 2));
+      for (let pace = every; !stop.signal.aborted;) {
+        const took = await poll();
+        // A server that is busy is asked less often, but before its last answer grows too old.
+        pace = feed.error?.code === Code.ResourceExhausted ? Math.max(every, Math.min(2 * pace, maxAge / 2)) : every;
+        await rest(Math.max(pace - took, pace / 2));
+      }
     })();
     return () => {
       stop.abort();

@@ -3,23 +3,32 @@ import { fromBinary } from "@bufbuild/protobuf";
 import { base64Decode } from "@bufbuild/protobuf/wire";
 import type { Timestamp } from "@bufbuild/protobuf/wkt";
 import { render } from "preact";
-import { count, millis, number, span, when } from "./format";
+import { count, millis, number, percent, span, when } from "./format";
 import { DescriptionSchema, EventStatus, type Description, type Event, type Progress, type Round } from "./messages";
 import { RouteGraph } from "./parts/graph";
 import { ProgressChart } from "./parts/progress";
 import { Routes } from "./parts/routes";
-import { Figures, Headline, Impacts, Ledger, ledgerNote, roughly, sampleNote } from "./parts/summary";
+import { Figures, Headline, Impacts, Ledger, ledgerNote, onlyUnheard, roughly, sampleNote } from "./parts/summary";
 import { Card, Table } from "./parts/ui";
 import { Gaps } from "./parts/watched";
 import { RoutersSaid } from "./parts/whose";
 
 function toll({ paths, effect }: Round): string {
   if (paths === undefined) return "";
-  const lost = effect?.unreachable ? ` and left ${roughly(effect.sampled < effect.paths, effect.unreachable)} unreachable` : "";
+  const lost = effect?.unreachable
+    ? ` and left ${roughly(effect.sampled < effect.paths, effect.unreachable)} ${onlyUnheard(effect) ? "with replies missing" : "unreachable"}`
+    : "";
   return `, having moved ${count(paths, "path")}${lost}`;
 }
 
 const lastRound = (e: Event) => e.rounds.at(-1)?.number ?? e.round;
+
+function undoing({ recovery: r, event }: Description): string {
+  const back = r
+    ? ` When this was written, ${percent(r.back, r.back + r.away + r.unsure)} of its paths were known to be back.`
+    : "";
+  return `It is undone${event!.repairUnseen ? ", though no repair was seen at its place" : ""}.${back}`;
+}
 
 function milestones(d: Description): [Timestamp, string][] {
   const e = d.event!;
@@ -38,10 +47,7 @@ function milestones(d: Description): [Timestamp, string][] {
     [reached((p) => p.reported, 0.99), `99% of its ${number(paths)} paths are found.`],
     [reached((p) => p.verified, 0.5), "Half of them are verified by a probe."],
     [reached((p) => p.verified, 0.99), "99% of them are verified by a probe."],
-    [
-      e.closedAt,
-      e.status === EventStatus.UNDONE ? "Its paths have returned." : "It is closed, though its paths were not seen to return.",
-    ],
+    [e.closedAt, e.status === EventStatus.UNDONE ? undoing(d) : "It is closed, though its paths were not seen to return."],
   ];
   return all.filter((row): row is [Timestamp, string] => !!row[0]).sort((a, b) => millis(a[0]) - millis(b[0]));
 }

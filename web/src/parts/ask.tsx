@@ -5,7 +5,15 @@ export function Ask({ fields, params, action }: { fields: Record<string, string>
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
     const inputs = [...(event.currentTarget as HTMLFormElement).querySelectorAll("input")];
-    go(varied({ page: "", ...Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()])) }));
+    go(
+      varied({
+        page: "",
+        paths: "",
+        link: "",
+        show: "",
+        ...Object.fromEntries(inputs.map((input) => [input.name, input.value.trim()])),
+      }),
+    );
   };
   return (
     <form class="tools" onSubmit={submit}>

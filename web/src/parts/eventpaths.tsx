@@ -47,7 +47,7 @@ export function EventPaths({ event, params }: { event: Event; params: Params }) 
   }, [params]);
   // What has been typed counts as entered as soon as anything else in the card is used.
   const typed = () => (box.current ? box.current.value.trim() : params.only);
-  const set = (change: Params) => go(varied({ only: typed(), ...change, paths: "", show: "paths" }));
+  const set = (change: Params) => go(varied({ only: typed(), round: from.round, at: "", ...change, paths: "", show: "paths" }));
   const enter = () => {
     if (typed() !== (params.only ?? "")) entered.current = typed();
     set({});

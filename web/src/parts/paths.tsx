@@ -84,7 +84,9 @@ const keyOf = (p: Path) => [p.vantagePoint, p.destination];
 /** Only a list of the paths that are not back says this. */
 const whereNow: Column<Path> = {
   head: "Now",
-  cell: (p) => (p.current ? "on another route" : <span class="warn">not checked yet</span>),
+  cell: (p) =>
+    p.current ? "on another route" : <span class="warn">not known: {whyStale[p.staleness] || "it has yet to be traced"}</span>,
+  class: "wrap",
 };
 
 /** Paths with what an event did to them. */
@@ -96,7 +98,7 @@ export function Moves({ page, from }: { page: ListPathsResponse; from?: Params }
       keyOf={keyOf}
       columns={[
         ...ends(() => from),
-        { head: "State", cell: (p) => <StateLabel state={stateName(p.state)} />, plain: true },
+        { head: "State", cell: (p) => (p.state ? <StateLabel state={stateName(p.state)} /> : "in no event"), plain: true },
         ...(page.paths.some((p) => p.current !== undefined) ? [whereNow] : []),
         { head: "New route", cell: ({ newRoute: r }) => r && <span class={`evidence ${evidence(r)}`}>{evidence(r)}</span> },
         { head: "Hops left → hops joined", cell: (p) => <Move path={p} />, class: "fill", plain: true },

@@ -48,7 +48,11 @@ const causeNames: Record<CauseKind, string> = {
 };
 
 /** The cause, or failing that the likeliest suspect. */
-export function Where({ event: { cause, suspects, locality }, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
+export function Where({ event, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
+  const { cause, suspects, locality, effect } = event;
+  // Paths leave a link that has failed just as they do one whose rival has become better.
+  const onlyMoved = effect && !effect.unreachable && !effect.healed && !cause?.lastHeard && !event.routerMessages.length;
+  const way = onlyMoved && cause?.left !== undefined && (cause.left ? "Moved off:" : "Moved onto:");
   const kind = cause?.kind ?? CauseKind.UNSPECIFIED;
   const ends = cause ? cause.ends : suspects.slice(0, 1);
   const networks = [...new Set(cause?.asns.length ? cause.asns : ends.map((s) => s.asn))].filter(Boolean).map(asName);
@@ -69,6 +73,7 @@ export function Where({ event: { cause, suspects, locality }, hrefOf }: { event:
           unsure
         </Badge>
       )}{" "}
+      {way && <span class="faint">{way} </span>}
       {name}{" "}
       {ends.map((s, i) => (
         <>
@@ -81,6 +86,20 @@ export function Where({ event: { cause, suspects, locality }, hrefOf }: { event:
   );
 }
 
+/** Whether silence before destinations that never answered is all that speaks for an outage. */
+export const onlyUnheard = (e?: Effect) => !!e?.neverAnswered && e.neverAnswered >= e.unreachable;
+
+const unheardNote = (e: Effect) => `${roughly(e.sampled < e.paths, e.neverAnswered!)} never answered, and may still get traffic`;
+
+function outageHint({ event, all }: Description): string {
+  const { effect: e, closedAt } = event!;
+  if (e?.neverAnswered) return unheardNote(e);
+  if (all!.unknown) return `${short(all!.unknown)} new routes not known${closedAt ? "" : " yet"}`;
+  if (e?.healed) return `${roughly(e.measured < e.paths, e.healed)} got through again`;
+  if (e?.alreadyUnreachable) return `besides ${roughly(e.sampled < e.paths, e.alreadyUnreachable)} cut off before it, elsewhere`;
+  return "of the paths moved";
+}
+
 /** Each harm that an event did, with its count. */
 export function Harmed({ effect: e }: { effect?: Effect }) {
   if (!e?.harm) return null;
@@ -88,7 +107,11 @@ export function Harmed({ effect: e }: { effect?: Effect }) {
   const some = slow && slow.paths < e.paths && roughly(e.timed + e.unreachable < e.paths, slow.paths) + " ";
   return (
     <span class="badges">
-      {e.unreachable > 0 && <Badge tone="bad">{roughly(e.sampled < e.paths, e.unreachable)} unreachable</Badge>}
+      {e.unreachable > 0 && (
+        <Badge tone={onlyUnheard(e) ? "warn" : "bad"} title={e.neverAnswered ? unheardNote(e) : undefined}>
+          {roughly(e.sampled < e.paths, e.unreachable)} {onlyUnheard(e) ? "with replies missing" : "unreachable"}
+        </Badge>
+      )}
       {!!e.healed && (
         <Badge tone="warn">
           {roughly(e.measured < e.paths, e.healed)} {e.unreachable ? "got through again" : "unreachable earlier"}
@@ -96,10 +119,14 @@ export function Harmed({ effect: e }: { effect?: Effect }) {
       )}
       {slow && (
         <Badge tone="warn">
-          {some}slower{e.slower?.minutesApart ? ` than ${e.slower.minutesApart} min earlier` : ""}, {delay(slow)}
+          {some}
+          {e.slower?.minutesApart ? `${delay(slow)} since timed ${e.slower.minutesApart} min earlier` : `slower, ${delay(slow)}`}
         </Badge>
       )}
       {!e.unreachable && !slow && <Badge tone="info">rerouted</Badge>}
+      {!!e.alreadyUnreachable && (
+        <Badge tone="plain">{roughly(e.sampled < e.paths, e.alreadyUnreachable)} cut off before it</Badge>
+      )}
     </span>
   );
 }
@@ -140,15 +167,9 @@ export function Figures({ d, hrefOf }: { d: Description; hrefOf?: (state: string
   return (
     <dl class="stats">
       <Stat
-        label="Unreachable"
+        label={onlyUnheard(e.effect) ? "Replies missing" : "Unreachable"}
         tone={all.unreachable ? "bad" : undefined}
-        hint={
-          all.unknown
-            ? `${short(all.unknown)} new routes not known yet`
-            : e.effect?.healed
-              ? `${roughly(e.effect.measured < e.effect.paths, e.effect.healed)} got through again`
-              : "of the paths moved"
-        }
+        hint={outageHint(d)}
       >
         <Maybe href={all.unreachable ? hrefOf?.("unreachable") : undefined}>{roughly(estimated(d), all.unreachable)}</Maybe>
       </Stat>
@@ -160,7 +181,7 @@ export function Figures({ d, hrefOf }: { d: Description; hrefOf?: (state: string
         tone={e.effect?.harm === Harm.SLOWER ? "warn" : undefined}
         hint={
           all.timed
-            ? `${all.rttBeforeMs.toFixed(1)} → ${all.rttAfterMs.toFixed(1)} ms, ${count(all.timed, "path")}`
+            ? `${all.rttBeforeMs.toFixed(1)} → ${all.rttAfterMs.toFixed(1)} ms, ${count(all.timed, "path")}${all.minutesApart ? `, timed ${all.minutesApart} min apart` : ""}`
             : "too few recent times to compare"
         }
       >
@@ -247,7 +268,13 @@ export function Impacts({
 }) {
   if (!rows.length) return <Empty>None is known.</Empty>;
   const ms = (i: Impact, value: number) =>
-    i.timed ? <span title={`median of ${count(i.timed, "path")}`}>{value.toFixed(1)}</span> : "–";
+    i.timed ? (
+      <span title={`median of ${count(i.timed, "path")}${i.minutesApart ? `, timed ${i.minutesApart} min apart` : ""}`}>
+        {value.toFixed(1)}
+      </span>
+    ) : (
+      "–"
+    );
   const more = d.leftOut?.[rows === d.labels ? "labels" : rows === d.origins ? "origins" : "vantagePoints"];
   const table = (
     <Table
@@ -265,7 +292,7 @@ export function Impacts({
           class: "wide",
         },
         {
-          head: "Unreachable",
+          head: onlyUnheard(d.event!.effect) ? "Replies missing" : "Unreachable",
           cell: (i) =>
             i.unreachable || i.unknown ? (
               <>
@@ -278,7 +305,11 @@ export function Impacts({
             ),
           class: "num",
         },
-        { head: "ms before", cell: (i) => ms(i, i.rttBeforeMs), class: "num" },
+        {
+          head: rows.some((i) => i.minutesApart) ? "ms last timed" : "ms before",
+          cell: (i) => ms(i, i.rttBeforeMs),
+          class: "num",
+        },
         { head: "ms after", cell: (i) => ms(i, i.rttAfterMs), class: "num" },
       ]}
     />

@@ -2,6 +2,8 @@
 import { ago, count, millis, number, period, roundsHit, when } from "../format";
 import { Presence, type Change, type Event, type ListEventsResponse, type Watched } from "../messages";
 import { pathLink, searchLink } from "../router";
+import { onlyUnheard } from "./summary";
+import { allChecked } from "./watched";
 
 /** What is known of the thing searched for as a place on the way, rather than as an end of paths. */
 export interface OnTheWay {
@@ -37,28 +39,37 @@ function latestOf(events: Event[]) {
 type Props = { q: string; way: "to" | "from"; list: ListEventsResponse; onTheWay?: OnTheWay; change?: Change };
 
 export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, watched, asOf }, onTheWay, change }: Props) {
-  const latest = latestOf(events) ?? latestOf(onTheWay?.events ?? []);
+  const passing = onTheWay?.events ?? [];
+  const latest = latestOf(events) ?? latestOf(passing.filter((e) => e.rounds.some((round) => round.presence)));
   if (latest) {
     const { event, round, times, unsure } = latest;
     const effect = event.effect?.round === round.number ? event.effect : undefined;
     const lost = effect?.unreachable || effect?.healed;
     const rough = effect && (effect.unreachable ? effect.sampled : effect.measured) < effect.paths;
     const guess = round.presence === Presence.PERHAPS;
-    const passed = round.presence
-      ? guess
-        ? `${q} is a suspect in event ${event.id}`
-        : `Event ${event.id} is placed at ${q}`
-      : `Event ${event.id} moved paths that cross ${q} before or after`;
+    const passed = guess ? `${q} is a suspect in event ${event.id}` : `Event ${event.id} is placed at ${q}`;
     const where = event.atAsn ? (guess ? ", and may be at" : " at") : ` ${way}`;
     const moved = `Event ${event.id} moved ${count(round.paths ?? 0, "path")}${where} ${q}`;
     return (
       <p class={`banner verdict ${round.closedAt ? "warn" : "bad"}`}>
         <b>{`${guess ? "Perhaps" : "Yes"}, ${round.closedAt ? "earlier" : "now"}.`}</b> {events.length ? moved : passed}
-        {lost ? ` and cut off ${rough ? "about " : ""}${number(lost)}${effect.unreachable ? "" : " for a time"}` : ""},{" "}
-        {round.closedAt && "from "}
+        {lost
+          ? ` and ${onlyUnheard(effect) ? "lost the replies of" : "cut off"} ${rough ? "about " : ""}${number(lost)}${effect.unreachable ? "" : " for a time"}`
+          : ""}
+        , {round.closedAt && "from "}
         {period(round)} UTC.{" "}
         {(times > 1 || nextPageToken) &&
           `It ${unsure ? "may have" : "has"} been hit ${nextPageToken ? "at least " : ""}${count(times, "time")}.`}
+      </p>
+    );
+  }
+  const crossed = latestOf(passing);
+  if (crossed) {
+    return (
+      <p class="banner verdict plain">
+        <b>Only on the way.</b> Event {String(crossed.event.id)} moved paths that cross {q} before or after,{" "}
+        {crossed.round.closedAt && "from "}
+        {period(crossed.round)} UTC. No event has been placed there{c?.paths ? `, or has moved a path ${way} it` : ""}.
       </p>
     );
   }
@@ -94,12 +105,13 @@ export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, wa
   }
   const since = watched?.gaps.length ? wholeSince(watched) : undefined;
   const whole = since || !watched?.gaps.length;
+  const sure = whole && watched && allChecked(watched) && !watched.checks?.stopped && !watched.checks?.silent;
   return (
-    <p class={`banner verdict ${whole ? "good" : "plain"}`}>
-      <b>{whole ? "No." : "Not while it was watched."}</b> No event has moved a path {way} {q}
+    <p class={`banner verdict ${sure ? "good" : "plain"}`}>
+      <b>{sure ? "No." : whole ? "None seen." : "Not while it was watched."}</b> No event has moved a path {way} {q}
       {since && ` since ${when(since)} UTC`}. Of its {count(c.paths, "path")}, {number(c.checkedLastMinute)} were checked in the
       last minute, {number(c.checkedLastHour)} in the last hour and {number(c.checkedLastDay)} in the last day. Oldest check:{" "}
-      {ago(c.oldestCheck, asOf)}.
+      {ago(c.oldestCheck, asOf)}. A path is one flow, so a fault on another equal-cost branch, or inside a tunnel, may not show.
     </p>
   );
 }

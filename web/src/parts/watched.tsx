@@ -1,5 +1,5 @@
 // How much of a span of time was watched. To have found nothing says nothing of the rest.
-import { count, number, percent, period } from "../format";
+import { count, number, percent, period, when } from "../format";
 import { GapReason, type Gap, type Watched } from "../messages";
 
 const reasons: Record<GapReason, string> = {
@@ -23,25 +23,54 @@ function describe(gap: Gap): string {
   return `${time}: ${reasons[gap.reason] ?? reasons[0]} (${count(Number(gap.paths), "path")}${names && " from " + names})`;
 }
 
+export const allChecked = ({ checks: c, paths }: Watched) => c?.sampled === paths && c.during === paths;
+
+export const silentNote = "cannot be seen. Track an address that answers.";
+
+/** Which paths were probed themselves, and which cannot show an outage. */
+function Checks({ watched: w }: { watched: Watched }) {
+  const c = w.checks;
+  if (!c) return null;
+  const some = (n: bigint, what = "") => (n ? `${c.sampled < w.paths ? "about " : ""}${number(n)}${what}` : "");
+  const parts = [`${some(c.during) || "none"} had their last check in that time`];
+  parts.push(some(c.after, " after it"), some(c.before, " before it"), some(c.never, " none yet"));
+  const paths = count(Number(w.paths), "path");
+  return (
+    <p class="note">
+      {allChecked(w)
+        ? `Every path was checked in that time (${number(w.paths)}).`
+        : `Of ${paths}, ${parts.filter(Boolean).join(", ")}.`}
+      {c.oldest && ` The oldest check is from ${when(c.oldest)} UTC.`}
+      {!allChecked(w) && " A change of only a few paths may have gone unseen."}
+      {!!c.stopped && ` Paths that are refused, loop or go dark now: ${some(c.stopped)}.`}
+      {!!c.silent && ` Paths whose destinations do not answer: ${some(c.silent)}. Outages of those ${silentNote}`}
+    </p>
+  );
+}
+
 /** The gaps are folded away unless open is set, as it should be beside an answer that found nothing. */
 export function Gaps({ watched: w, open }: { watched?: Watched; open?: boolean }) {
   if (!w) return null;
+  if (!w.paths && !w.gaps.length) return <p class="note">No tracked path matches, so nothing could have been seen.</p>;
   const span = `${period({ beganAt: w.since, closedAt: w.until })} UTC`;
-  if (!w.gaps.length)
-    return (
-      <p class="note">{w.paths ? `Watched for all of ${span}.` : "No tracked path matches, so nothing could have been seen."}</p>
-    );
   return (
-    <details class="gaps" open={open}>
-      <summary class="warn">
-        Watched for {percent(w.share, 1)} of {span}. What happened in the gaps may have gone unseen.
-      </summary>
-      <ul class="reasons">
-        {w.gaps.map((gap) => (
-          <li>{describe(gap)}</li>
-        ))}
-        {w.moreGaps > 0 && <li>{count(w.moreGaps, "smaller gap")}</li>}
-      </ul>
-    </details>
+    <>
+      {w.gaps.length ? (
+        <details class="gaps" open={open}>
+          <summary class="warn">
+            Watched for {percent(w.share, 1)} of {span}. What happened in the gaps may have gone unseen.
+          </summary>
+          <ul class="reasons">
+            {w.gaps.map((gap) => (
+              <li>{describe(gap)}</li>
+            ))}
+            {w.moreGaps > 0 && <li>{count(w.moreGaps, "smaller gap")}</li>}
+          </ul>
+        </details>
+      ) : (
+        <p class="note">{allChecked(w) ? `Watched for all of ${span}.` : `Probing ran without a break from ${span}.`}</p>
+      )}
+      <Checks watched={w} />
+    </>
   );
 }

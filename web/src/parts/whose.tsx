@@ -8,6 +8,7 @@ export const networkName = (n: Network) =>
 
 export function Whose({ locality: l }: { locality?: Locality }) {
   if (!l) return null;
+  if (l.directionUnknown) return <Badge tone="plain">may be on the way back</Badge>;
   if (l.side === Side.UNKNOWN) return <Badge tone="plain">may be ours</Badge>;
   const who = l.neighbour ? networkName(l.neighbour) : "";
   const [tone, text]: [Tone, string] =

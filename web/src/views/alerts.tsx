@@ -1,8 +1,9 @@
 import type { Timestamp } from "@bufbuild/protobuf/wkt";
+import type { VNode } from "preact";
 import { api } from "../api";
 import { ago, asName, count, millis, when } from "../format";
 import { useLive } from "../live";
-import type { Alert, Window } from "../messages";
+import type { Alert, ListAlertsResponse, Window } from "../messages";
 import { Await } from "../parts/loading";
 import { Moves, PagedPaths } from "../parts/paths";
 import { Badge, Card, Empty, Table } from "../parts/ui";
@@ -31,21 +32,7 @@ export function AlertsView() {
         </p>
       ))}
       <Card title="Firing, or closed in the last hour">
-        <Await
-          live={alerts}
-          show={(list) =>
-            list.alerts.length + list.notBack.length + list.notBackClosed.length + list.degraded.length ? (
-              [
-                ...list.notBack.map((w) => <NotBack key={w.name} w={w} />),
-                ...list.notBackClosed.map((w) => <NotBack key={w.name} w={w} closed />),
-                ...list.degraded.map((d) => <Degraded key={d.id} d={d} />),
-                ...list.alerts.map((a) => <OneAlert key={`${a.id} ${a.openedAt?.seconds}`} a={a} />),
-              ]
-            ) : (
-              <Empty>No alerts.</Empty>
-            )
-          }
-        />
+        <Await live={alerts} show={(list) => <Alerts list={list} />} />
       </Card>
       <Card
         title="Maintenance windows"
@@ -66,14 +53,38 @@ export function AlertsView() {
   );
 }
 
+/** Those that fire come first, and then the newest. */
+function Alerts({ list }: { list: ListAlertsResponse }) {
+  const row = (closed: unknown, opened: Timestamp | undefined, view: VNode) => ({
+    closed: Number(!!closed),
+    opened: millis(opened),
+    view,
+  });
+  const rows = [
+    ...list.alerts.map((a) => row(a.closedAt, a.openedAt, <OneAlert key={`${a.id} ${a.openedAt?.seconds}`} a={a} />)),
+    ...list.notBack.map((w) => row(false, w.end, <NotBack key={w.name} w={w} />)),
+    ...list.notBackClosed.map((w) => row(true, w.end, <NotBack key={w.name} w={w} closed />)),
+    ...list.degraded.map((d) => row(d.endedAt, d.alertedAt, <Degraded key={d.id} d={d} />)),
+  ].sort((a, b) => a.closed - b.closed || b.opened - a.opened);
+  return rows.length ? <>{rows.map((r) => r.view)}</> : <Empty>No alerts.</Empty>;
+}
+
 function OneAlert({ a }: { a: Alert }) {
   return (
     <article class="alert">
       <h3>
         <Badge tone={a.closedAt ? "good" : "bad"}>{a.closedAt ? "closed" : "firing"}</Badge>{" "}
-        <a href={a.description?.event?.id ? eventLink(a.id) : link(["cluster"])}>{a.summary}</a>
+        <a
+          href={
+            a.description?.event?.id
+              ? eventLink(a.description.event.id, { round: String(a.description.event.round || "") })
+              : link(["cluster"])
+          }
+        >
+          {a.summary}
+        </a>
       </h3>
-      <p class="faint">{`Rules: ${a.rules.join(", ")}\n${a.details}\nFigures as of ${when(a.description?.asOf)} UTC`}</p>
+      <p class="faint">{`Opened ${when(a.openedAt)} UTC${a.closedAt ? `, closed ${when(a.closedAt)} UTC` : ""}\nRules: ${a.rules.join(", ")}\n${a.details}\nFigures as of ${when(a.description?.asOf)} UTC`}</p>
     </article>
   );
 }
@@ -90,6 +101,7 @@ function NotBack({ w, closed }: { w: Window; closed?: boolean }) {
           maintenance {w.name}
         </a>
       </h3>
+      <p class="faint">{`The window ended ${when(w.end)} UTC, and its paths were last found so at ${when(w.aftermath?.at)} UTC`}</p>
     </article>
   );
 }

@@ -1,12 +1,13 @@
 import { api } from "../api";
 import { readFilter } from "../filter";
-import { asName, number } from "../format";
+import { asName, count, number } from "../format";
 import { useLive } from "../live";
 import type { TrackedDestination } from "../messages";
 import { Ask } from "../parts/ask";
 import { Await } from "../parts/loading";
 import { Namesake } from "../parts/namesake";
 import { Badge, Card, Empty, Table } from "../parts/ui";
+import { silentNote } from "../parts/watched";
 import { searchLink, varied, type Params } from "../router";
 
 function Answers({ d }: { d: TrackedDestination }) {
@@ -18,10 +19,16 @@ export function DestinationsView({ params }: { params: Params }) {
   const live = useLive(JSON.stringify(params), 6000, async (call) =>
     api.listDestinations({ filter: await readFilter(params.only ?? "", call), pageSize: 100, pageToken: params.page }, call),
   );
+  const silent = live.data?.destinations.filter((d) => d.answers === false && !d.excluded).length ?? 0;
   return (
     <>
       <h1>Destinations</h1>
       <Namesake text={params.only ?? ""} hrefOf={(only) => varied({ only, page: "" })} />
+      {silent > 0 && (
+        <p class="banner warn">
+          Outages of the {count(silent, "destination")} below that {silent === 1 ? "does" : "do"} not answer {silentNote}
+        </p>
+      )}
       <Card
         title="By address"
         tools={<Ask fields={{ only: "Prefix, AS or key=value" }} params={params} action="Filter" />}

@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import { api } from "../api";
 import { hopText, vantageText } from "../filter";
+import { millis } from "../format";
 import { useLive } from "../live";
 import { NodeKind, type Description, type Event, type GraphNode } from "../messages";
 import { EventPaths, fileName, roundOf } from "../parts/eventpaths";
@@ -15,9 +16,16 @@ import { RoutersSaid } from "../parts/whose";
 import { showPaths } from "../place";
 import { eventLink, go, searchLink, varied, type Params } from "../router";
 
-export function EventView({ id, params }: { id: bigint; params: Params }) {
+/** A link that knows only a time leads to the round of that time. */
+function withRound(params: Params, e: Event): Params {
+  const round = e.rounds.findLast((r) => millis(r.beganAt) <= Date.parse(params.at ?? ""));
+  return params.round || !round ? params : { ...params, round: String(round.number) };
+}
+
+export function EventView({ id, params: given }: { id: bigint; params: Params }) {
   const live = useLive(String(id), 2000, (call) => api.describeEvent({ id }, call));
   const show = (latest: Description) => {
+    const params = withRound(given, latest.event!);
     const [e, round] = [latest.event!, roundOf(params)];
     if (round > e.round || (params.round && !round)) {
       return (
@@ -37,7 +45,7 @@ export function EventView({ id, params }: { id: bigint; params: Params }) {
   return <Await live={live} show={show} />;
 }
 
-const LatestRound = () => <a href={varied({ round: "", paths: "", show: "" })}>Latest round</a>;
+const LatestRound = () => <a href={varied({ round: "", at: "", paths: "", show: "" })}>Latest round</a>;
 
 interface View {
   latest: Description;
@@ -45,18 +53,24 @@ interface View {
   params: Params;
 }
 
-/** An earlier round of a flap. The latest stands in until it comes, so that the table of paths keeps its place. */
+/** An earlier round of a flap. The latest holds its room, unseen, until it comes, so that the table of paths keeps its place. */
 function Earlier(view: View) {
   const [id, round] = [view.latest.event!.id, roundOf(view.params)];
   const live = useLive(`${id}/${round}`, 4000, (call) => api.describeEvent({ id, round }, call));
   if (live.error && !live.data) return <Failure live={live} />;
-  return <Described {...view} d={live.data ?? view.latest} />;
+  return (
+    <div class={live.data ? "round" : "round awaited"} inert={!live.data}>
+      <Described {...view} d={live.data ?? view.latest} />
+    </div>
+  );
 }
 
-/** A link from a count to its paths. Any filter that was on is dropped, since the count knew nothing of it. */
-const narrowed = (params: Params) => varied({ only: "", state: "", ...params, paths: "", show: "paths" });
+/** Links from a round's counts to their paths. Any filter that was on is dropped, since the counts knew nothing of it. */
+const narrowing = (e: Event) => (params: Params) =>
+  varied({ only: "", state: "", round: String(e.round), ...params, paths: "", show: "paths" });
 
-function nodeLink(n: GraphNode) {
+function nodeLink(e: Event, n: GraphNode) {
+  const narrowed = narrowing(e);
   if (n.kind === NodeKind.UNREACHABLE) return narrowed({ state: "unreachable" });
   if (!n.id) return undefined;
   if (n.kind === NodeKind.VANTAGE_POINT) return narrowed({ only: vantageText(n.id) });
@@ -69,7 +83,7 @@ function Described({ d, latest, asked, params }: View & { d: Description }) {
   const round = e.round === rounds ? "" : String(e.round);
   const report = async (signal: AbortSignal) =>
     new Blob([(await api.getReport({ id: e.id, round: e.round }, { signal })).html], { type: "text/html" });
-  const inState = (state: string) => narrowed({ state, round });
+  const inState = (state: string) => narrowing(e)({ state });
   return (
     <>
       <div class="top">
@@ -78,7 +92,7 @@ function Described({ d, latest, asked, params }: View & { d: Description }) {
           <button type="button" onClick={showPaths}>
             Paths
           </button>
-          <Copy text={`${e.headline}\n${new URL(eventLink(e.id, { round }), location.href).href}`} />
+          <Copy text={`${e.headline}\n${new URL(eventLink(e.id, { round: String(e.round) }), location.href).href}`} />
           <Download label="Save post-mortem" name={`${fileName(latest.event!, e.round)}.html`} make={report} />
         </div>
       </div>
@@ -121,7 +135,11 @@ function Described({ d, latest, asked, params }: View & { d: Description }) {
           />
         }
       >
-        <RouteGraph likeliest={e.suspects[0]} graph={params.level === "as" ? d.networks : d.routers} hrefOf={nodeLink} />
+        <RouteGraph
+          likeliest={e.suspects[0]}
+          graph={params.level === "as" ? d.networks : d.routers}
+          hrefOf={(n) => nodeLink(e, n)}
+        />
       </Card>
       <Card title="Ledger" note={ledgerNote(e.tally!)}>
         <Ledger tally={e.tally!} hrefOf={inState} />
@@ -181,7 +199,7 @@ function Who({ d, params }: { d: Description; params: Params }) {
           d={d}
           head={group.head}
           rows={group.rows}
-          hrefOf={(name) => narrowed({ only: group.rows === d.vantagePoints ? vantageText(name) : name })}
+          hrefOf={(name) => narrowing(d.event!)({ only: group.rows === d.vantagePoints ? vantageText(name) : name })}
         />
       </div>
     </Card>

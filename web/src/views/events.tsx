@@ -29,7 +29,7 @@ function question(params: Params, length: number, until: number | undefined) {
     since: timestampFromMs((until ?? clusterNow()) - length),
     until: until ? timestampFromMs(until) : undefined,
     statuses: params.status === "open" ? [EventStatus.OPEN] : [],
-    minPaths: Math.max(0, parseInt(params.min ?? "") || 0),
+    minPaths: Math.min(Math.max(0, parseInt(params.min ?? "") || 0), 2 ** 32 - 1),
     noBackground: !params.background,
     sides: sides.get(params.where ?? ""),
     noWatched: true,
@@ -149,8 +149,9 @@ export function EventsView({ params, status }: { params: Params; status?: GetSta
 
 export function Overview({ status: s }: { status: GetStatusResponse }) {
   const reachable = s.servers.filter((server) => server.reachable).length;
-  const discovering =
-    s.unroutedPaths > 0 && `${short(s.unroutedPaths)} still to discover, in about ${span(1000 * s.discoveryLeftS)}`;
+  // The last few may never get one, so a short wait is not promised.
+  const wait = s.discoveryLeftS >= 60 ? `, and probing them takes about ${span(1000 * s.discoveryLeftS)}` : "";
+  const discovering = s.unroutedPaths > 0 && `${short(s.unroutedPaths)} with no route yet${wait}`;
   const proviso = s.vantagePointsOnline < s.vantagePoints ? ", but only while its vantage point probes" : "";
   const rechecking = s.recheckBoundS > 0 && `each checked within ${span(1000 * s.recheckBoundS)}${proviso}`;
   // The totals leave out the shards that did not answer, and would read as lost data.

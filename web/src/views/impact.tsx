@@ -1,19 +1,28 @@
 // What work on a link, port, router or neighbour would move.
-import { api } from "../api";
-import { ago, asName, count, number } from "../format";
+import { Code, ConnectError, type CallOptions } from "@connectrpc/connect";
+import { api, type Filter } from "../api";
+import { filterOf, hopNamed, mostPorts, readFilter } from "../filter";
+import { ago, asName, count, iso, millis, number } from "../format";
 import { useLive } from "../live";
 import type { GetImpactResponse, Share, Suspect } from "../messages";
 import { Ask } from "../parts/ask";
 import { Await } from "../parts/loading";
 import { MoreRows, rowsAsked } from "../parts/more";
+import { Latest, PathTable } from "../parts/paths";
 import { roughly } from "../parts/summary";
-import { Badge, Card, Empty, Meter, Stat, Table } from "../parts/ui";
-import { eventLink, type Params } from "../router";
+import { Badge, Card, Empty, Maybe, Meter, Stat, Table } from "../parts/ui";
+import { eventLink, varied, type Params } from "../router";
 
-function placeOf(text: string) {
-  const as = /^(?:AS)?(\d{1,10})$/i.exec(text);
-  if (as) return { neighbourAsn: Number(as[1]) };
-  return text.includes(",") ? { link: text.split(",").map((end) => end.trim()) } : { hop: text };
+/** A router's name wins over whatever else it looks like. */
+async function placeOf(text: string, call: CallOptions) {
+  const as = /^(?:AS ?)?(\d+)$/i.exec(text);
+  if (!as && !text.includes(",")) return { hop: text };
+  const hop = hopNamed((await api.listInventory({ search: text, limit: mostPorts }, call)).interfaces, text);
+  if (hop) return { hop };
+  if (!as) return { link: text.split(",").map((end) => end.trim()) };
+  const { asn } = filterOf(text);
+  if (!asn) throw new ConnectError(`no router is called "${text}", and AS numbers go from 1 to 4294967295`, Code.InvalidArgument);
+  return { neighbourAsn: asn };
 }
 
 export function ImpactView({ params }: { params: Params }) {
@@ -22,7 +31,13 @@ export function ImpactView({ params }: { params: Params }) {
       <h1>Impact {params.of && `of ${params.of}`}</h1>
       <Card
         title="Before a maintenance"
-        tools={<Ask fields={{ of: "Router, port, link or AS", vp: "Vantage point (optional)" }} params={params} action="Show" />}
+        tools={
+          <Ask
+            fields={{ of: "Router, port, link or AS", only: "Label, prefix or AS (optional)", vp: "Vantage point (optional)" }}
+            params={params}
+            action="Show"
+          />
+        }
         note="Name a router (core1), a port (core1:et-0/0/1), a link (core1,core2) or a neighbour (AS64510)."
       />
       {params.of && <Asked of={params.of} params={params} />}
@@ -31,10 +46,40 @@ export function ImpactView({ params }: { params: Params }) {
 }
 
 function Asked({ of, params }: { of: string; params: Params }) {
-  const live = useLive(JSON.stringify([of, params.vp, params.rows]), 6000, (call) =>
-    api.getImpact({ ...placeOf(of), filter: { vantagePoint: params.vp }, top: rowsAsked(params) }, call),
+  const question = JSON.stringify([of, params.vp, params.only]);
+  const live = useLive(question + params.rows, 6000, async (call) => {
+    const filter = await readFilter(params.only ?? "", call);
+    filter.vantagePoint = params.vp || filter.vantagePoint;
+    return { ...(await api.getImpact({ ...(await placeOf(of, call)), filter, top: rowsAsked(params) }, call)), filter };
+  });
+  const show = (r: GetImpactResponse & { filter: Filter }) => (
+    <>
+      {r.warnings.map((warning) => (
+        <p class="banner warn">{warning}</p>
+      ))}
+      {r.cannotTell ? (
+        <dl class="stats">
+          <Stat label="Paths" hint="no route has shown it" tone="warn">
+            cannot tell
+          </Stat>
+        </dl>
+      ) : (
+        <Answer r={r} params={params} />
+      )}
+      {r.hops.length > 0 && r.paths > 0 && (
+        <Card id="paths" title="Paths whose last trace crossed it">
+          <PathTable
+            id={question}
+            name="paths"
+            params={params}
+            query={() => ({ through: r.hops.join(), filter: r.filter })}
+            show={(page) => <Latest page={page} />}
+          />
+        </Card>
+      )}
+    </>
   );
-  return <Await live={live} show={(r) => <Answer r={r} params={params} />} />;
+  return <Await live={live} show={show} />;
 }
 
 const hop = (s?: Suspect) => (s ? s.name || `${s.address} ${asName(s.asn)}`.trim() : "–");
@@ -43,12 +88,9 @@ function Answer({ r, params }: { r: GetImpactResponse; params: Params }) {
   const some = (n: number) => roughly(r.sampled < r.paths, n);
   return (
     <>
-      {r.warnings.map((warning) => (
-        <p class="banner warn">{warning}</p>
-      ))}
       <dl class="stats">
         <Stat label="Paths" hint="cross it now">
-          {number(r.paths)}
+          <Maybe href={r.hops.length && r.paths ? varied({ show: "paths" }) : undefined}>{number(r.paths)}</Maybe>
         </Stat>
         <Stat label="Weight" hint="of those paths">
           {number(r.weight)}
@@ -84,7 +126,12 @@ function Answer({ r, params }: { r: GetImpactResponse; params: Params }) {
               { head: "Last seen", cell: (d) => ago(d.seenAt, r.asOf) },
               {
                 head: "In",
-                cell: (d) => (d.eventId ? <a href={eventLink(d.eventId)}>Event {String(d.eventId)}</a> : "no event"),
+                cell: (d) =>
+                  d.eventId ? (
+                    <a href={eventLink(d.eventId, { at: iso(millis(d.seenAt)) })}>Event {String(d.eventId)}</a>
+                  ) : (
+                    "no event"
+                  ),
               },
             ]}
           />
@@ -110,7 +157,14 @@ function Shares({ head, rows, more, params }: { head: string; rows: Share[]; mor
         rows={rows}
         keyOf={(s) => s.name}
         columns={[
-          { head, cell: (s) => s.name, class: "fill wrap name", plain: true },
+          {
+            head,
+            cell: (s) => (
+              <a href={varied({ [head === "Vantage point" ? "vp" : "only"]: s.name, paths: "", show: "" })}>{s.name}</a>
+            ),
+            class: "fill wrap name",
+            plain: true,
+          },
           { head: "Paths", cell: (s) => number(s.paths), class: "num" },
           { head: "Weight", cell: (s) => number(s.weight), class: "num" },
           { head: "", cell: (s) => <Meter part={s.weight} whole={rows[0]!.weight} />, class: "wide" },

@@ -102,7 +102,9 @@ function InEvent({ path, id, round, now }: { path: Key; id: bigint; round: numbe
     const unreturned = elsewhere ? (await api.listUnreturned({ eventId: id, round, filter }, call)).paths : undefined;
     return { asOf: page.asOf, event: event!, found, cutOff: lost.paths.length > 0, unreturned };
   });
-  const heading = (side: string, r: Route) => `${side}: ${r.predicted ? "predicted" : `measured ${when(r.measuredAt)} UTC`}`;
+  const before = ({ predicted, measuredAt, lastTracedAt }: Route) =>
+    predicted && !lastTracedAt ? "Before: predicted" : `Last traced before it: ${when(measuredAt ?? lastTracedAt)} UTC`;
+  const after = (r: Route) => `After: ${r.predicted ? "predicted" : `measured ${when(r.measuredAt)} UTC`}`;
   return (
     <Card title={`In event ${live.data?.event.id ?? id}`} note={live.data?.found?.newRoute?.predicted && evidenceNote}>
       <Await
@@ -110,16 +112,16 @@ function InEvent({ path, id, round, now }: { path: Key; id: bigint; round: numbe
         show={({ event, found, cutOff, unreturned }) => (
           <>
             <p class="lead">
-              <a href={eventLink(event.id, { round: round ? String(round) : "" })}>Event {String(event.id)}</a>
+              <a href={eventLink(event.id, { round: String(event.round) })}>Event {String(event.id)}</a>
               {event.rounds.length > 1 || event.round > 1 ? `, round ${event.round}` : ""}, {period(event)} UTC.{" "}
               {found ? outcome(event, found, cutOff, unreturned, now) : "This path was no part of it."}{" "}
               {found && proof(event, found, now)}
             </p>
-            {found?.oldRoute && found.newRoute && (
+            {found?.oldRoute && movedStates.includes(found.state) && (
               <Routes
                 sides={[
-                  [heading("Before", found.oldRoute), found.oldRoute],
-                  [heading("After", found.newRoute), found.newRoute],
+                  [before(found.oldRoute), found.oldRoute],
+                  ...(found.newRoute ? [[after(found.newRoute), found.newRoute] satisfies [string, Route]] : []),
                 ]}
                 hrefOf={searchLink}
               />
@@ -149,7 +151,7 @@ function outcome(event: Event, p: Path, cutOff: boolean, unreturned?: Path[], no
       : "It cut this path off."
     : p.newRoute
       ? "It moved this path."
-      : "It moved this path, to a route that is not known yet.";
+      : `It moved this path, to a route that ${event.closedAt ? "was never traced" : "is not known yet"}.`;
   if (!event.closedAt || !now?.route || !p.oldRoute) return moved;
   if (unreturned?.length === 0) return `${moved} The path came back, though its route has changed for another reason.`;
   if (!now.current || unreturned?.some((p) => !p.current)) return `${moved} Whether the path is back is not known yet.`;
@@ -235,7 +237,12 @@ function chosen({ changes }: GetHistoryResponse, params: Params): [number, numbe
 }
 
 function Cause({ c }: { c: Change }) {
-  if (c.eventId) return <a href={eventLink(c.eventId)}>{`${c.fate === Fate.UNDO ? "undo of event" : "event"} ${c.eventId}`}</a>;
+  if (c.eventId)
+    return (
+      <a
+        href={eventLink(c.eventId, { at: iso(timeOf(c)) })}
+      >{`${c.fate === Fate.UNDO ? "undo of event" : "event"} ${c.eventId}`}</a>
+    );
   return <>{c.imported ? "import" : c.fate ? words(Fate[c.fate]) : "trace"}</>;
 }
 

@@ -9,7 +9,7 @@ import { Rule, scale, TimeAxis } from "../parts/axis";
 import { Await } from "../parts/loading";
 import { MoreRows, rowsAsked } from "../parts/more";
 import { Badge, Card, Choice, Empty, Sized, Table } from "../parts/ui";
-import { go, link, varied, type Params } from "../router";
+import { go, here, link, varied, type Params } from "../router";
 
 const hours = new Map([
   ["1h", 1],
@@ -17,7 +17,12 @@ const hours = new Map([
   ["24h", 24],
 ]);
 const options = (names: string[]) => names.map((name): [string, string] => [name, name]);
-const historyLink = (q?: Quality) => link(["quality"], { of: q?.hop || q?.name });
+const historyLink = (q?: Quality) =>
+  link(["quality"], {
+    of: q?.hop || q?.name,
+    link: q?.hop && q.name,
+    range: here().parts[0] === "quality" ? here().params.range : "",
+  });
 const minuteOf = (q?: Quality) => when(q?.minute).slice(0, 16);
 
 export function QualityView({ params }: { params: Params }) {
@@ -74,30 +79,36 @@ export function QualityView({ params }: { params: Params }) {
 }
 
 export function Degraded({ d }: { d: Degradation }) {
-  const [going, ended] = d.alertedAt ? ["firing", "closed"] : ["going on", "ended"];
+  const [going, ended] = d.alertedAt ? ["firing", "closed"] : [d.unconfirmed ? "not seen lately" : "going on", "ended"];
   return (
     <article class="alert">
       <h3>
-        <Badge tone={d.settled ? "warn" : d.endedAt ? "good" : "bad"}>{d.endedAt ? ended : going}</Badge>{" "}
+        <Badge tone={d.settled || d.unconfirmed ? "warn" : d.endedAt ? "good" : "bad"}>{d.endedAt ? ended : going}</Badge>{" "}
         <a href={historyLink(d.latest)}>{d.summary}</a>
       </h3>
       <p class="faint">
         {d.alertedAt && `Rules: ${d.rules.join(", ")}\nIt carries ${count(d.paths, "path")}. `}
-        {`Began ${when(d.beganAt).slice(0, 16)}, last seen ${minuteOf(d.latest)}.`}
+        {`Began ${when(d.beganAt).slice(0, 16)}, last seen ${minuteOf(d.latest)}${d.endedAt ? `, ended ${when(d.endedAt).slice(0, 16)}` : ""}.`}
       </p>
     </article>
   );
 }
 
-function History({ r, params }: { r: GetQualityResponse; params: Params }) {
-  const listed = r.rows.slice(-rowsAsked(params)).reverse();
+/** A hop may have several links. One is plotted: that which was asked for, or else the worst of the last minute. */
+function History({ r: all, params }: { r: GetQualityResponse; params: Params }) {
+  const listed = all.rows.slice(-rowsAsked(params)).reverse();
+  const last = minuteOf(all.rows.at(-1));
+  const { name } = all.rows.find((q) => q.name === params.link) ?? all.rows.find((q) => minuteOf(q) === last)!;
+  const isLink = (q: Quality) => !q.hop || q.name === name;
+  const r = { ...all, rows: all.rows.filter(isLink) };
   return (
     <>
+      {r.rows.length < all.rows.length && <p class="lead">The plots are of {name}. Pick a row for another link.</p>}
       <Plot r={r} title="Round trip, ms" least={1} value={(q) => q.rttMs} level={(q) => q.delay} />
       <Plot r={r} title="Added delay, ms" least={10} value={(q) => q.addedMs} level={(q) => q.delay} />
       <Plot r={r} title="Loss, %" least={5} value={(q) => q.lossPercent} level={(q) => q.loss} />
       <Rows rows={listed} />
-      <MoreRows rows={r.rows.length - listed.length} params={params} />
+      <MoreRows rows={all.rows.length - listed.length} params={params} />
     </>
   );
 }
@@ -115,13 +126,17 @@ function Rows({ rows }: { rows: Quality[] }) {
   return (
     <Table
       rows={rows}
-      keyOf={(q) => minuteOf(q) + q.name}
+      keyOf={(q) => minuteOf(q) + q.name + q.hop}
       columns={[
         { head: "Name", cell: (q) => <a href={historyLink(q)}>{q.name}</a>, class: "fill wrap name", plain: true },
         { head: "Minute (UTC)", cell: (q) => minuteOf(q).slice(11) + (q.partial ? " (part)" : "") },
         { head: "Round trip", cell: (q) => <Figure value={q.rttMs} unit=" ms" />, class: "num" },
         { head: "Added", cell: (q) => <Figure value={q.addedMs} unit=" ms" level={q.delay} />, class: "num" },
-        { head: "Loss", cell: (q) => <Figure value={q.lossPercent} unit="%" level={q.loss} />, class: "num" },
+        {
+          head: "Loss",
+          cell: (q) => <Figure value={q.lossPercent} unit={q.repliesOnly ? "%, or rationed" : "%"} level={q.loss} />,
+          class: "num",
+        },
         { head: "Probes", cell: (q) => number(q.probes), class: "num" },
       ]}
     />

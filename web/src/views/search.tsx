@@ -25,6 +25,7 @@ import { Latest, PathTable } from "../parts/paths";
 import { Badge, Card, Empty, Table } from "../parts/ui";
 import { Verdict, type OnTheWay } from "../parts/verdict";
 import { Gaps } from "../parts/watched";
+import { holds } from "../prefix";
 import { pathLink, searchLink, varied, type Params } from "../router";
 import { VantagePointTable } from "./cluster";
 
@@ -77,12 +78,23 @@ function EndOrOnTheWay({ q, filter, params }: { q: string; filter: Filter; param
   });
   return (
     <>
+      {filter.prefix && <Excluded prefix={filter.prefix} />}
       {filter.prefix && <StandIn prefix={filter.prefix} />}
       <Matching q={q} filter={filter} params={params} way="to" onTheWay={live} />
       <Suspected live={live} />
       {address && <Through hop={address} params={params} />}
     </>
   );
+}
+
+function Excluded({ prefix }: { prefix: string }) {
+  const { data } = useLive("exclusions", 6000, (call) => api.listExclusions({}, call));
+  const by = data?.prefixes.find((outer) => holds(outer, prefix));
+  return by ? (
+    <p class="banner warn">
+      {prefix} gets no probe, since <code>{by}</code> is excluded. Nothing that happens there can be seen.
+    </p>
+  ) : null;
 }
 
 /** Says which address is probed for the one that was asked about, if that is another. */

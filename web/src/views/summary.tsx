@@ -1,7 +1,7 @@
 // What the events of a week, or of another span, did: ranked, and over time.
 import { durationMs, timestampFromMs } from "@bufbuild/protobuf/wkt";
 import { api } from "../api";
-import { readFilter } from "../filter";
+import { readPlaceOrFilter } from "../filter";
 import { count, iso, millis, number, short, span } from "../format";
 import { clusterNow, useLive } from "../live";
 import { Grouping, type GetSummaryResponse, type Toll } from "../messages";
@@ -30,26 +30,27 @@ const options = (all: Map<string, unknown>) => [...all.keys()].map((key): [strin
 export function SummaryView({ params }: { params: Params }) {
   const { by = "link", range = "7d", only = "" } = params;
   const live = useLive(JSON.stringify([by, range, only, params.rows]), 5000, async (call) => {
-    const filter = await readFilter(only, call);
+    const { filter = {}, through: hop } = await readPlaceOrFilter(only, call);
     const background = !!(filter.prefix || filter.asn || filter.labels);
     const since = timestampFromMs(clusterNow() - (hours.get(range) ?? 168) * 3_600_000);
-    const req = { since, by: groupings.get(by), filter, background, orAtAsn: !!filter.asn, top: rowsAsked(params) };
-    return { ...(await api.getSummary(req, call)), background, atAsn: req.orAtAsn };
+    const req = { since, by: groupings.get(by), filter, hop, background, orAtAsn: !!filter.asn, top: rowsAsked(params) };
+    return { ...(await api.getSummary(req, call)), background, hop, atAsn: req.orAtAsn };
   });
   const all = only ? `Events of ${only}` : "All events";
-  const set = (name: string) => (value: string) => go(varied({ [name]: value, row: "" }));
+  const set = (name: string) => (value: string) => go(varied({ [name]: value, row: "", show: "" }));
   const picked = live.data?.rows.find((row) => row.name === params.row);
   return (
     <>
       <h1>Report</h1>
       <Namesake text={only} hrefOf={(only) => varied({ only, row: "" })} />
       <Card
+        id="chart"
         title={picked?.name ?? all}
         note={live.data?.step && `Path-minutes in each ${span(durationMs(live.data.step))}: red is dark, and blue rerouted.`}
         tools={
           <>
             {picked && <a href={varied({ row: "" })}>{all}</a>}
-            <Ask fields={{ only: "Prefix, AS or key=value" }} params={params} action="Filter" />
+            <Ask fields={{ only: "Prefix, AS, router or key=value" }} params={params} action="Filter" />
             <Choice label="Group by" value={by} options={options(groupings)} pick={set("by")} />
             <Choice label="Span" value={range} options={options(hours)} pick={set("range")} />
           </>
@@ -66,6 +67,9 @@ export function SummaryView({ params }: { params: Params }) {
           note={[
             "A minute counts if at least one path was dark, or rerouted.",
             !live.data.background && "Background changes are left out.",
+            live.data.hop && "An event counts with all its paths if it was there, or may have been.",
+            live.data.all?.estimated &&
+              "These are estimates: paths that were not traced in every stage are taken to have fared like those that were.",
             live.data.atAsn && "An event that was surely in that AS, or at its border, counts with all its paths.",
             live.data.all?.notUndone &&
               `${count(live.data.all.notUndone, "event")} ended without being undone, and counted only until then.`,
@@ -73,7 +77,7 @@ export function SummaryView({ params }: { params: Params }) {
             .filter(Boolean)
             .join(" ")}
         >
-          {live.data.rows.length ? <Ranking rows={live.data.rows} /> : <Empty>Nothing to rank.</Empty>}
+          {live.data.rows.length ? <Ranking rows={[...live.data.rows, live.data.all!]} /> : <Empty>Nothing to rank.</Empty>}
           <MoreRows rows={live.data.moreRows} params={params} />
         </Card>
       )}
@@ -92,7 +96,8 @@ function Ranking({ rows }: { rows: Toll[] }) {
           head: "Name",
           cell: (t) => (
             <>
-              <a href={varied({ row: t.name })}>{t.name}</a> {t.unsure > 0 && <Badge tone="plain">unsure</Badge>}
+              <a href={varied({ row: t.name, show: "chart" })}>{t.name || <b>All</b>}</a>{" "}
+              {t.unsure > 0 && <Badge tone="plain">unsure</Badge>}
             </>
           ),
           class: "fill wrap name",

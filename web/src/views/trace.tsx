@@ -6,8 +6,8 @@ import { asName, ending, when } from "../format";
 import { useLive, type Live } from "../live";
 import type { GetRouteResponse } from "../messages";
 import { Await } from "../parts/loading";
-import { Card, Table } from "../parts/ui";
-import { pathLink, type Params } from "../router";
+import { Card, Empty, Table } from "../parts/ui";
+import { pathLink, varied, type Params } from "../router";
 import { traceTimeout } from "./path";
 
 export function TraceView({ params }: { params: Params }) {
@@ -25,6 +25,7 @@ export function TraceView({ params }: { params: Params }) {
     setAnswer({});
     const { signal } = (asking.current = new AbortController());
     const req = { vantagePoint: String(form.get("from") ?? ""), destination: String(form.get("to")).trim() };
+    history.replaceState(history.state, "", varied({ from: req.vantagePoint, to: req.destination })); // for Back to fill the form in
     api.trace(req, { signal, timeoutMs: traceTimeout }).then(
       (data) => signal.aborted || setAnswer({ data }),
       (thrown: unknown) => signal.aborted || setAnswer({ error: ConnectError.from(thrown) }),
@@ -34,7 +35,7 @@ export function TraceView({ params }: { params: Params }) {
     <form class="tools" onSubmit={trace} onInput={forget}>
       <select name="from" aria-label="Vantage point">
         {probers.data?.vantagePoints.map((vp) => (
-          <option key={vp.name} value={vp.name}>
+          <option key={vp.name} value={vp.name} selected={vp.name === params.from}>
             {vp.online ? vp.name : `${vp.name} (offline)`}
           </option>
         ))}
@@ -61,17 +62,20 @@ function Traced({ res }: { res: GetRouteResponse }) {
   const r = res.route!;
   return (
     <>
-      <Table
-        rows={r.hops.map((address, i) => ({ address, ttl: i + 1, ...r.details[i] }))}
-        keyOf={(hop) => hop.ttl}
-        columns={[
-          { head: "TTL", cell: (hop) => hop.ttl, class: "num" },
-          { head: "Hop", cell: (hop) => <code>{hop.address}</code>, plain: true },
-          { head: "AS", cell: (hop) => asName(hop.asn), plain: true },
-          { head: "ms", cell: (hop) => (hop.rttMs ? hop.rttMs.toFixed(1) : "–"), class: "num" },
-          { head: "Name", cell: (hop) => hop.name, class: "fill wrap", plain: true },
-        ]}
-      />
+      {!r.hops.length && <Empty>Nothing answered, not even the first router.</Empty>}
+      {r.hops.length > 0 && (
+        <Table
+          rows={r.hops.map((address, i) => ({ address, ttl: i + 1, ...r.details[i] }))}
+          keyOf={(hop) => hop.ttl}
+          columns={[
+            { head: "TTL", cell: (hop) => hop.ttl, class: "num" },
+            { head: "Hop", cell: (hop) => <code>{hop.address}</code>, plain: true },
+            { head: "AS", cell: (hop) => asName(hop.asn), plain: true },
+            { head: "ms", cell: (hop) => (hop.rttMs ? hop.rttMs.toFixed(1) : "–"), class: "num" },
+            { head: "Name", cell: (hop) => hop.name, class: "fill wrap", plain: true },
+          ]}
+        />
+      )}
       <p class="note">
         At {when(r.measuredAt)} UTC the route {ending(r)}.{" "}
         {res.oneOff ? (
