@@ -1,17 +1,21 @@
 # Addresses that many routers share
 
 **The problem.** Linux answers from 192.0.0.8 when it routes IPv4 over IPv6 next hops (RFC 7600). Six such routers in a row, or three at even steps, were stored as a loop, and a reroute over them paged as 300 unreachable paths.
-Less visibly, that address was one hop of the index, so unrelated faults shared a site.
+Less visibly, that address is one hop of the index, so unrelated faults can share a site.
 
 | Option | Why or why not |
 |---|---|
-| Leave the address out of the test for loops | One line, but it stays a site and a hop of the index, and each later reader of hops needs the same exception |
 | Count it as local to a vantage point | It is many routers for one vantage point too. And shards and stored detours go by `Addr.Local`, so replicas of two releases would differ |
-| **Store it as silence, where traces and imports come in** | Chosen. The tracer already had hops that answer without a name, and everything after it knows silence |
+| Store it as silence, where traces and imports come in | Built, and taken out again: see below |
+| Give each such hop a name made from the last named hop before it | Sites would be exact. But a check does not know the hop before, so shards would have to match replies loosely, and every answer would have to turn the names back |
+| **Keep the address, and let no loop rest on it** | Chosen |
 
-A refusal keeps its address, since a route's last hop cannot be silent and the refusal is the news.
+A loop that rests on one recurring address is now put to the test by a packet with the highest TTL. If that arrives it is no loop, which also covers addresses that no list has, such as one private loopback on every router.
+For a listed address it must expire. That costs one probe for most such traces. A lap of two addresses is not asked, so the usual loop costs nothing more. A known route with a listed address is always traced whole, since a reply from it does not say where on the route it is.
 
-Operators share other addresses too, such as one private loopback on every router. No list has those. So a loop that rests on one recurring address is put to the test: if a packet with the highest TTL arrives, it is no loop.
-That costs one probe for most such traces. A lap of two addresses is not asked, so the usual loop costs nothing more.
+## What failed
 
-**What it costs.** A black hole among such routers is placed at the last router that has a name, and a loop wholly among them reads `dark`. A detour of the same length within them is not seen, and was not before.
+Silence looked like the fix in one place, since everything after the prober knows silence. It passed the script that had shown the false loop, and its own tests.
+On the real programs, 60 paths then moved from two named routers onto two nameless ones, and in another run onto six. Neither made an event in 50 s, and the old routes stayed current: a check that draws silence tells nothing.
+That a hop has no name is evidence, even though it is no identity. With the address kept, both runs made one event of all 60.
+The list also had all of 192.88.99.0/24, of which only the first address is shared. That hid the first hops of a test network, and changed the count of addresses in a published data set.

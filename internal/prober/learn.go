@@ -91,8 +91,6 @@ func (a aliases) sender(dest route.Addr, r packet.Reply) route.Addr {
 	switch {
 	case r.Kind == packet.Expired && r.From == dest:
 		return route.Silent // a middlebox has lent the destination's address to a router
-	case r.Kind == packet.Expired && r.From.Placeholder():
-		return route.Silent
 	case r.Kind == packet.Arrived && (!r.Dest.Answers() || a[dest] == alias{r.From, true}):
 		return dest
 	}

@@ -37,7 +37,7 @@ type hop struct {
 	code   uint8
 	rtt    time.Duration
 	labels []uint32
-	// nameless says that a router answered, but in the destination's name or from a placeholder. It counts as silence, and needs no retry.
+	// nameless says that a router answered, but in the destination's name. It counts as silence, and needs no retry.
 	nameless bool
 	// nth is the place, among the trace's packets, of the one that addr answered.
 	nth uint16
@@ -106,6 +106,8 @@ type tracer struct {
 	last  int
 	ended bool
 	stop  route.Stop
+	// loneLap says that some address has come round twice, but not in a pair.
+	loneLap bool
 	// carryRest says that the route goes on after last as the known one does.
 	carryRest bool
 	// witness is the first TTL whose silence would make the route dark, once it has missed a reply.
@@ -120,13 +122,13 @@ func (t *tracer) begin(o probe.Order, gapLimit int, a *atlas) {
 	case o.Purpose == probe.Discover:
 		t.style, t.start, t.charted = discovery, a.guess(o.Known), a.paths
 	case o.Known != nil && len(o.Known.Hops) <= route.MaxHops:
-		if t.known, t.spare = (route.Trace{Route: *o.Known}).WithoutPlaceholders().Route, o.Spare; o.Kind == probe.Remap && o.TTLs[0] > 0 && len(t.known.Hops) > 0 && !stutters(t.known) {
+		if t.known, t.spare = *o.Known, o.Spare; o.Kind == probe.Remap && o.TTLs[0] > 0 && len(t.known.Hops) > 0 && !stutters(t.known) {
 			t.style, t.start = local, min(int(o.TTLs[0]), route.MaxHops)
 		}
 	}
 }
 
-// stutters reports whether a route has one hop twice in a row, as when it grew longer under its trace.
+// stutters reports whether a route has one hop twice in a row, as when it grew longer under its trace, or one that any router may be.
 // A reply from that hop does not say where on the route it is, so nothing can be carried from there.
 func stutters(r route.Route) bool {
 	for i := 1; i < len(r.Hops); i++ {
@@ -134,7 +136,7 @@ func stutters(r route.Route) bool {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(r.Hops, route.Addr.Placeholder)
 }
 
 // launch fills in f for the first packet wanted, and reports whether that is an echo request in place of a datagram.
@@ -269,7 +271,7 @@ func (t *tracer) endsAt(ttl int) (route.Stop, bool) {
 		return route.Reached, true
 	case t.hops[ttl].kind == packet.Unreachable:
 		return route.Unreachable, true
-	case loopsAt(ttl, t.heardAt) && (t.pairRecurs(ttl) || t.hops[farSlot].kind != packet.Arrived):
+	case loopsAt(ttl, t.heardAt) && (t.pairRecurs(ttl) || t.loneLapHolds(ttl)):
 		return route.Loop, true
 	case ttl == route.MaxHops:
 		return route.TooLong, true
@@ -279,8 +281,17 @@ func (t *tracer) endsAt(ttl int) (route.Stop, bool) {
 
 func (t *tracer) heardAt(ttl int) route.Addr { return t.hops[ttl].addr }
 
-// pairRecurs reports whether the two different hops that end at ttl also come in a row before. One address that recurs
-// may be several routers which share it, so that is no loop if the packet with the highest TTL arrives.
+// loneLapHolds judges a lap that rests on one address, which several routers may share, by the packet with the highest TTL.
+// It is no loop if that arrives. A placeholder's is one only if that expires.
+func (t *tracer) loneLapHolds(ttl int) bool {
+	far := &t.hops[farSlot]
+	if t.loneLap = true; t.hops[ttl].addr.Placeholder() {
+		return far.answered() && far.kind == packet.Expired
+	}
+	return far.kind != packet.Arrived
+}
+
+// pairRecurs reports whether the two different hops that end at ttl also come in a row before.
 func (t *tracer) pairRecurs(ttl int) bool {
 	here, before := t.heardAt(ttl), t.heardAt(ttl-1)
 	for earlier := 2; earlier < ttl && before.Answers() && before != here; earlier++ {

@@ -58,7 +58,7 @@ func (t *tracer) planRoute() {
 
 // planProof asks hops again until it is clear whether the route held still.
 func (t *tracer) planProof() {
-	if t.stop == route.Loop && !t.pairRecurs(t.last) {
+	if t.loneLap {
 		t.ask(farSlot, fullTries)
 	}
 	t.planRepeats()

@@ -47,11 +47,11 @@ func (a Addr) Local() bool {
 // placeholders are what routers answer from for want of an address: IPv4's dummy 192.0.0.8 (RFC 7600) with the translators' and
 // anycast addresses around it, also as NAT64 shows them, 6to4's relays, IPv6's dummies (RFC 9780), and what older Linux used.
 var placeholders = []netip.Prefix{
-	netip.MustParsePrefix("192.0.0.0/24"), netip.MustParsePrefix("64:ff9b::192.0.0.0/120"), netip.MustParsePrefix("192.88.99.0/24"),
+	netip.MustParsePrefix("192.0.0.0/24"), netip.MustParsePrefix("64:ff9b::192.0.0.0/120"), netip.MustParsePrefix("192.88.99.1/32"),
 	netip.MustParsePrefix("100::/63"), netip.MustParsePrefix("0.0.0.0/32"),
 }
 
-// Placeholder reports whether any router may answer from a, so that it names none. A route has such a hop as Silent.
+// Placeholder reports whether any router may answer from a, so that two such hops need not be one router.
 func (a Addr) Placeholder() bool {
 	ip := a.IP()
 	return slices.ContainsFunc(placeholders, func(p netip.Prefix) bool { return p.Contains(ip) })

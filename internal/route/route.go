@@ -121,32 +121,6 @@ type Trace struct {
 	Mixed bool `cbor:"4,keyasint,omitempty"`
 }
 
-// WithoutPlaceholders returns t with silence for the hops that name no router, and shares no change with it.
-// One that ends the route by a refusal or an arrival stays, since that is news whoever sent it.
-func (t Trace) WithoutPlaceholders() Trace {
-	routers := len(t.Route.Hops)
-	if t.Route.Stop == Reached || t.Route.Stop == Unreachable {
-		routers = max(routers-1, 0)
-	}
-	if !slices.ContainsFunc(t.Route.Hops[:routers], Addr.Placeholder) {
-		return t
-	}
-	if t.Route.Stop == Loop && t.Route.Last().Placeholder() {
-		t.Route.Stop = Gap // its lap may be different routers
-	}
-	t.Route, t.Details = t.Route.Clone(), slices.Clone(t.Details)
-	for i, hop := range t.Route.Hops[:routers] {
-		if hop.Placeholder() {
-			if t.Route.Hops[i] = Silent; len(t.Details) > i {
-				t.Details[i] = Detail{}
-			}
-		}
-	}
-	t.Route.Hops = Trim(t.Route.Hops)
-	t.Details = t.Details[:min(len(t.Details), len(t.Route.Hops))]
-	return t
-}
-
 // Record is a trace of a named path, as files hold it.
 type Record struct {
 	VP    VP    `cbor:"1,keyasint"`

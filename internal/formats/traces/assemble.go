@@ -69,7 +69,7 @@ func (m measurement) assemble() route.Trace {
 	if kept < 0 {
 		trace.Route.Stop, trace.Route.Code = ending(trace.Route.Hops, atHop)
 	}
-	return trace.WithoutPlaceholders()
+	return trace
 }
 
 // summarise picks the destination if a probe arrived, or else the address that answered one TTL most often,

@@ -110,7 +110,7 @@ func ending(hops []route.Addr, replies []reply) (route.Stop, uint8) {
 			visits++
 		}
 	}
-	if visits >= 3 {
+	if visits >= 3 && !last.Placeholder() {
 		return route.Loop, 0
 	}
 	return route.Gap, 0

@@ -137,7 +137,6 @@ func ParseRecord(r *api.Record) (out route.Record, err error) {
 		return out, errors.New("the route has no measured_at")
 	}
 	out.Trace, err = ParseTrace(r.GetRoute())
-	out.Trace = out.Trace.WithoutPlaceholders()
 	return out, err
 }
 
