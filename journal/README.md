@@ -128,7 +128,8 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [One opening and one closing](alert-state.md)
 - [Harm has a course in time](harm-in-time.md)
 - [Saying only what was seen](saying-what-was-seen.md)
-- [Paging by outage](paging-by-outage.md)
+- [Paging by outage](paging-by-outage.md). Partly replaced by the next.
+- [One set of the paths that are cut off](set-of-cut-paths.md)
 - [What a receiver is owed after days away](missed-notices.md)
 - [A provider's questions: is it ours, what will this work move, how was the week](providers-questions.md)
 - [Read it rightly, or refuse it](lists.md)

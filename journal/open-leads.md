@@ -45,8 +45,7 @@ Faults that independent models saw while testing format 3, and that have neither
   With stalls of 0.35 s first, writes took up to 1.2 s in 5 runs of 6, all within the first 5 s. Without them, none did in 9 runs. One write failed, at the first stop, as one that may or may not be stored.
 
 **Outages and their reports**
-- An outage that came again on its detour, after a rolling restart, once paged as "17 of 45 unreachable (28 got through again)" while all 45 were dark. Eight runs on one server did not repeat it. By reading, `yield` counts each path 10 s after its own turn, and the rule matched part-way.
-- An outage can page twice within seconds, under its own event and under an earlier one that has some of its paths: once on a detour (FRR), and when what a repair left dark grows with the relapse.
+- An outage that came again on its detour, after a rolling restart, once paged as "17 of 45 unreachable (28 got through again)" while all 45 were dark. Eight runs on one server did not repeat it. By reading, `yield` counts each path 10 s after its own turn, and the rule matched part-way. The alert now also gives the measured count, and rules no longer go by `yield` alone. The headline still does.
 - As a rationed refusal of silent destinations was repaired, its inferred paths became `no_answer` in 3 runs of 5, so the closed event had too few. It did not in 2 runs since silent traces of those paths were stopped.
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.
 - Where probes are scarce, a second hole on another branch of one AS can still join the first one's round in its first two minutes. Webhooks then get `updated`.
@@ -70,7 +69,6 @@ Each was seen on real programs, but has no script that repeats it, or was not fo
 - With a failover every 8 s, a black hole of 30 s made no event at a budget of 30 (6 runs of 6), and some true routes were still `suspected` 100 s later.
 - One handover to a standby took 26 s, while servers were paused.
 - When IPv6 went wholly silent and its targets had never answered, there was an event and no problem in `status` (once).
-- A summed alert once closed with 42 paths cut off, against a rule of 40. A large step and a sum of small ones at one router page separately.
 - A restore with 0.3.0 drops later pauses and lower budgets. A lone server that adds one of 0.3.0 and then crashes waits for it.
 -
 - An outage of 180 paths whose destinations never answer can open with all 450 paths reported (2 runs of 3). Its alert's count was right.

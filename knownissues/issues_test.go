@@ -32,12 +32,9 @@ var issues = map[string]show{
 	"cold-start-wrong-current":   score("knownissues/cold-start.yaml", "wrong_current", 0, 318, 354, 360),
 	"faint-signs-found-in-part":  goTest("internal/plan", "TestFaintSignsAreFoundWholeOnSixtySeeds"),
 	"last-router-rations":        goTest("internal/plan", "TestALastRouterWhoseRationOneShardUsesUpIsNoEvent"),
-	"slight-steps-never-page":    goTest("internal/alert/oncall", "TestAStepOfUnderASixteenthOfARuleCompletesItsSum"),
-	"paged-on-inference":         goTest("internal/alert/oncall", "TestPathsThatAreOnlyInferredFromAFewDarkOnesDoNotPage"),
 	"rationing-host-goes-dark":   goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":       goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"over-hop-cap":               goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"settled-outage-pages-again": goTest("internal/plan", "TestAnOutageThatSettlesWithPathsUntracedStaysOneEvent"),
-	"large-repair-closes-late":   goTest("internal/alert/oncall", "TestALargeOutageThatIsWhollyMendedClosesSoonAfterItsHold"),
 	"silent-detour-undoes":       goTest("internal/plan", "TestADetourWhoseRouterFallsSilentIsNoRepair"),
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
 )
@@ -89,7 +88,8 @@ type Receiver struct {
 	TemplateFile string `yaml:"template_file"`
 }
 
-func (c Config) wait() time.Duration { return *cmp.Or(c.Wait, new(DefaultWait)) }
+// Waits returns how long an event is measured, or an outage awaits one, before it is judged.
+func (c Config) Waits() time.Duration { return *cmp.Or(c.Wait, new(DefaultWait)) }
 
 func (c Config) hold() time.Duration { return *cmp.Or(c.Hold, new(DefaultHold)) }
 
@@ -121,12 +121,7 @@ func (c Config) rules(onDegradations bool) []Rule {
 
 // Ripe reports whether an event has been measured for long enough to be judged.
 func (c Config) Ripe(e *api.Event, now time.Time) bool {
-	return e.GetClosedAt() != nil || now.Sub(e.GetOpenedAt().AsTime()) >= c.wait()
-}
-
-// Over reports whether an event has ended for long enough that its alert might close.
-func (c Config) Over(e *api.Event, now time.Time) bool {
-	return Lasted(e, route.TimeOf(now)) || e.GetClosedAt() != nil && now.Sub(e.GetClosedAt().AsTime()) >= c.hold()
+	return e.GetClosedAt() != nil || now.Sub(e.GetOpenedAt().AsTime()) >= c.Waits()
 }
 
 // Link returns the address of a view of the web page, or "" if the page's own is not known.
@@ -151,8 +146,6 @@ func (r Rule) Least(tracked uint32) uint32 {
 type Extent struct {
 	Tracked, Paths, Unreachable uint32
 	Weight, UnreachableWeight   float64
-	// OnDetour says that it matches by a break of their detour, which work at the event's own place does not explain.
-	OnDetour bool
 }
 
 // Matches reports whether an event passes all the thresholds.
@@ -161,12 +154,6 @@ func (r Rule) Matches(x Extent) bool {
 		return x.Paths >= r.MinPaths && x.Unreachable >= max(r.MinUnreachable, r.share(x.Tracked)) && x.UnreachableWeight >= r.MinWeight
 	}
 	return x.Paths >= r.Least(x.Tracked) && x.Weight >= r.MinWeight
-}
-
-// Regardless returns a rule on unreachable paths that any one of them matches.
-func (r Rule) Regardless() Rule {
-	r.MinUnreachable, r.MinPaths, r.MinPercent, r.MinWeight = 1, 0, 0, 0
-	return r
 }
 
 // Pierces reports whether it matches for its unreachable paths, which planned work does not excuse.
@@ -192,7 +179,7 @@ var (
 
 // Check reports the first thing that is wrong. It reads no file.
 func (c Config) Check() error {
-	if c.wait() < 0 || c.hold() < 0 || max(c.wait(), c.hold()) > event.SettleAfter {
+	if c.Waits() < 0 || c.hold() < 0 || max(c.Waits(), c.hold()) > event.SettleAfter {
 		return fmt.Errorf("alerts: wait and hold must be from 0s to %v", event.SettleAfter)
 	}
 	if c.PageURL != "" && !isURL(c.PageURL) {

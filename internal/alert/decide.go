@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/outage"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -28,9 +29,9 @@ const (
 	longBreak = 15 * time.Minute
 )
 
-// Alert is one event that a rule has matched, over all its rounds, or some vantage points that fell silent together.
+// Alert is one event that a rule has matched, over all its rounds, an outage, or some vantage points that fell silent together.
 type Alert struct {
-	// ID is the event that raised it, and Event the one that it follows, which differs after a merge.
+	// ID is the event that raised it, and Event the one that it follows, which differs after a merge. An outage may have none, or none yet.
 	ID     uint64     `cbor:"1,keyasint"`
 	Event  uint64     `cbor:"2,keyasint"`
 	Round  uint32     `cbor:"3,keyasint"`
@@ -47,29 +48,23 @@ type Alert struct {
 	Hearing     Hearing                  `cbor:"12,keyasint,omitempty"`
 	// Postings are by rule.
 	Postings map[string]Posting `cbor:"13,keyasint,omitempty"`
-	// CutOff is as in the latest Sight, and Shards are those of every Sight.
+	// CutOff counts the paths that alone hold it, once its event is over. Shards are those of every Sight and Outage.
 	CutOff uint32 `cbor:"14,keyasint,omitempty"`
 	Shards []int  `cbor:"15,keyasint,omitempty"`
 	// Mended says that CutOff has fallen to zero.
 	Mended bool `cbor:"16,keyasint,omitempty"`
 	// Witnesses are by rule, and are kept while it fires. They begin at cluster version 2.
 	Witnesses map[string]Witnesses `cbor:"17,keyasint,omitempty"`
-	// Spread is set while it is told only as part of another alert. It begins at cluster version 2.
-	Spread *Spread `cbor:"18,keyasint,omitempty"`
 	// Unresolved are the Alertmanagers that have yet to accept its closing. It fires there for days if they never do.
 	Unresolved []string `cbor:"19,keyasint,omitempty"`
-	// Breaks are the hops after which its paths vanished when it first told of an outage.
-	Breaks []string `cbor:"20,keyasint,omitempty"`
-	// HandedOver says that its own event is over, and that it follows one to which the outage had spread.
-	HandedOver bool `cbor:"21,keyasint,omitempty"`
-	// Remnant is the Holding that alone held it once a round had been over for the hold. It and the rest begin at cluster version 2.
-	Remnant map[string]uint32 `cbor:"26,keyasint,omitempty"`
 	// Reopened says that it is only the record of an alert that closed to open again.
 	Reopened bool `cbor:"25,keyasint,omitempty"`
-	// PagedElsewhere is as in the latest Sight of an open round.
-	PagedElsewhere []string `cbor:"27,keyasint,omitempty"`
-	// Summed are the rules that its event has matched only together with others.
-	Summed []string `cbor:"23,keyasint,omitempty"`
+	// Claim is set once it has told of an outage, and Parts are the other events that have had those paths.
+	Claim *outage.Claim `cbor:"28,keyasint,omitempty"`
+	Parts []uint64      `cbor:"29,keyasint,omitempty"`
+	// Spread and Breaks are for release 0.4.0, which also used the keys 21, 23, 26 and 27.
+	Spread *Spread  `cbor:"18,keyasint,omitempty"`
+	Breaks []string `cbor:"20,keyasint,omitempty"`
 	// Unheard are the vantage points that it is about, if it follows no event.
 	Unheard []string `cbor:"24,keyasint,omitempty"`
 }
@@ -100,20 +95,33 @@ type Look struct {
 	RollCall RollCall
 	// Tracked is as in State.
 	Tracked map[string]uint32
-	// Upgrading says that the cluster is not yet at its second version, so no Posting may be given times.
-	Upgrading bool
 	// Mixed says that servers of the last release may still lead.
 	Mixed bool
+	// Outages has each new one, and that of each firing alert under each rule that it speaks for.
+	Outages []*Outage
+	// Lost are the alerts with no event whose shards have lost paths, of which nothing shows that they are back.
+	Lost []uint64
+}
+
+func (l *Look) sight(id uint64) *Sight {
+	if i := slices.IndexFunc(l.Events, func(s *Sight) bool { return s.Event.GetId() == id }); i >= 0 {
+		return l.Events[i]
+	}
+	return nil
+}
+
+func (l *Look) description(id uint64) *api.Description {
+	return cmp.Or(l.sight(id), &Sight{}).Description
 }
 
 // Sight is one event in a Look.
 type Sight struct {
 	Event *api.Event
-	// Rules are those that it matches, and Piercing those of them that its unreachable paths match.
+	// Rules are those on moved paths that it matches, and Piercing those of them that its unreachable paths match.
 	Rules, Piercing []string
-	// Outlasting are those of them that match the paths which it has left unreachable beyond its window's end or place.
-	Outlasting []string
-	// Description is set if the event is ripe, and either matches a rule or has a firing alert.
+	// OnDetour are those of them that match by a break of their detour, which work at the event's own place does not explain.
+	OnDetour []string
+	// Description is set if the event is ripe, and matches a rule, or has an outage or a firing alert.
 	Description *api.Description
 	// Shards come with it. They hold the paths that its rules count.
 	Shards []int
@@ -121,23 +129,6 @@ type Sight struct {
 	LostAndAway bool
 	// Unwatched is set if it has lasted by the clock, but none of its vantage points has had time to see whether it does.
 	Unwatched bool
-	// CutOff is set if the event is over, but has left so many paths unreachable that a rule on those matches still.
-	CutOff uint32
-	// Holding has that count for each such rule.
-	Holding map[string]uint32
-	// PagedElsewhere are the rules that it would match, had another event's alert not told of its paths.
-	PagedElsewhere []string
-	// Relapsed are the rules that it matches without the paths that an earlier round left behind.
-	Relapsed []string
-	// Steps has, for the rules that it matches only together with other events, all of those.
-	Steps map[string][]uint64
-	// Witnesses has, by rule, some of the paths that it has cut off.
-	Witnesses map[string]Witnesses
-	Breaks    Breaks
-	// Crossing counts all the paths through those hops of its Breaks at which another alert has had paths vanish.
-	Crossing map[string]uint32
-	// Calm holds, by rule, since when too few of an open round's paths have been cut off.
-	Calm map[string]route.Time
 	// Site is needed only while a window is open.
 	Site
 }
@@ -170,14 +161,25 @@ func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
 			s.merge(cfg, look.At, a, into)
 		}
 	}
+	for _, o := range look.Outages {
+		s.adopt(look, o)
+	}
 	for _, sight := range look.Events {
 		s.judge(cfg, look, sight)
+	}
+	for _, o := range look.Outages {
+		s.judgeOutage(cfg, look, o)
+	}
+	for _, a := range s.Alerts {
+		if a.Closed == 0 && len(a.Unheard) == 0 {
+			s.conclude(cfg, look, a)
+		}
 	}
 	if look.RollCall != nil {
 		s.judgeUnheard(cfg, look)
 	}
 	for _, a := range s.Alerts {
-		a.notePostings(cfg, look)
+		a.notePostings(cfg, look.At)
 	}
 	if s.Through != 0 && look.At.Sub(s.Through) > longBreak {
 		s.Resumed = look.At
@@ -197,7 +199,7 @@ func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
 // following returns the alert that follows an event, or else the last that did, or nil.
 func (s *State) following(id uint64) (last *Alert) {
 	for _, a := range s.Alerts {
-		if a.Event == id && (last == nil || last.Closed != 0 && (a.Closed == 0 || a.Closed >= last.Closed)) {
+		if a.Event == id && id != 0 && (last == nil || last.Closed != 0 && (a.Closed == 0 || a.Closed >= last.Closed)) {
 			last = a
 		}
 	}
@@ -215,98 +217,81 @@ func (s *State) merge(cfg Config, now route.Time, a *Alert, into uint64) {
 		other.Told.At = min(other.Told.At, now.Add(-updateEvery)) // or the closing would be the last word on those paths for a while
 		return
 	}
-	a.Event, a.Round, a.Ended = into, 0, 0
+	if a.Event, a.Round, a.Ended = into, 0, 0; a.Claim != nil {
+		a.Claim.Follow(into)
+	}
 }
 
+// judge keeps up with an event, and tells of it under the rules on moved paths.
 func (s *State) judge(cfg Config, look *Look, sight *Sight) {
 	now, e, a := look.At, sight.Event, s.following(sight.Event.GetId())
 	s.tag(sight, look)
-	rules := s.untold(now, sight, s.unexcused(now, sight))
-	var behind []string
+	rules := s.untold(sight, s.unexcused(now, sight))
 	if a == nil || a.Closed != 0 {
 		if len(rules) == 0 || sight.Description == nil || s.stale(sight, now) {
 			return
 		}
 		a = s.open(now, e, a)
-		if first := s.handBack(a); first != nil {
-			a, behind = first, slices.Clone(first.To)
-		} else {
-			a.Spread = s.spreadTo(look, sight)
-		}
 	}
-	// While some of its paths cannot be read, an alert can only get worse.
-	blind := sight.LostAndAway || slices.ContainsFunc(a.Shards, func(index int) bool { return slices.Contains(look.Silent, index) })
-	again := s.concluded(e)
-	if a.follow(sight); !blind {
-		if again && a.CutOff > 0 && sight.CutOff == 0 && Lasted(e, now) {
-			a.Ended = now
-		}
+	if a.follow(sight); !a.blind(look) {
 		a.refresh(now, sight)
 	}
-	if len(rules) > 0 && sight.Description != nil {
-		s.detach(look, a, sight, rules)
-		rules = s.untoldSums(a, sight, rules)
-		s.relapse(cfg, now, a, sight, rules)
-		for _, name := range s.widen(cfg, now, a, rules, sight.Description) {
-			behind = including(behind, name)
-		}
+	if len(rules) == 0 || sight.Description == nil {
+		return
 	}
-	parts := s.firingParts(a)
-	carries := func(rule string) bool { return !fireUnder(parts, rule) && s.carries(cfg, look, a, rule) }
-	if !look.Upgrading {
-		if e.GetClosedAt() == nil {
-			a.PagedElsewhere = sight.PagedElsewhere
-		}
-		if a.keepWitnesses(sight); len(a.Breaks) == 0 && len(a.Witnesses)+len(a.PagedElsewhere) > 0 {
-			a.Breaks = sight.Breaks.hops()
-		}
-		for rule := range sight.Steps {
-			a.Summed = including(a.Summed, rule)
-		}
+	if behind := s.widen(cfg, now, a, rules, sight.Description); len(behind) > 0 {
+		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, behind)
 	}
-	if sight.Description != nil {
-		for _, name := range a.endRules(cfg, look, sight, func(rule string) bool { return blind || fireUnder(parts, rule) || carries(rule) }) {
-			behind = including(behind, name)
+}
+
+// blind reports whether some of its paths cannot be read. It can then only get worse.
+// An event is out of sight for a moment at the start of each round.
+func (a *Alert) blind(look *Look) bool {
+	sight := look.sight(a.Event)
+	return a.Event != 0 && (sight == nil || sight.LostAndAway) || slices.Contains(look.Lost, a.ID) ||
+		slices.ContainsFunc(a.Shards, func(index int) bool { return slices.Contains(look.Silent, index) })
+}
+
+// conclude closes a firing alert that no rule holds, or else tells of what has changed.
+func (s *State) conclude(cfg Config, look *Look, a *Alert) {
+	now, sight, blind := look.At, cmp.Or(look.sight(a.Event), &Sight{}), a.blind(look)
+	e, d := sight.Event, cmp.Or(sight.Description, a.Description.Is)
+	var behind []string
+	over := Lasted(e, now) && !sight.Unwatched && !a.justSilent(look) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
+	if !blind {
+		behind = a.endOutages(cfg, look)
+		was := a.CutOff
+		if t := a.cutOff(); !over || !a.holdsOutage() {
+			a.CutOff = 0
+		} else { // only those hold it, so the whole fault would be news again
+			a.CutOff = t.Measured + t.Inferred
+			a.Told.Unreachable = min(a.Told.Unreachable, a.CutOff)
 		}
-	}
-	over := Lasted(e, now) && !sight.Unwatched && !a.justSilent(look) && (!again || a.held(cfg, look, a.Ended)) || e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && a.held(cfg, look, a.Ended)
-	if over && sight.CutOff > 0 { // only those hold it, so the whole fault would be news again
-		a.Told.Unreachable = min(a.Told.Unreachable, sight.CutOff)
-		if !look.Upgrading && !Lasted(e, now) {
-			a.Remnant = maps.Clone(sight.Holding)
+		if a.Mended = a.CutOff == 0 && (a.Mended || was > 0); len(behind) > 0 || (was == 0) != (a.CutOff == 0) {
+			a.describe(d)
 		}
 	}
 	switch {
-	case (over || a.relieved()) && !blind && sight.CutOff == 0 && !slices.ContainsFunc(a.Rules, carries):
-		if len(parts) > 0 {
-			defer s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, a.To)
-			a = a.handOver(parts, now)
-		}
-		if e.GetClosedAt() == nil && !look.Upgrading {
-			a.endOutages(cfg, now)
-		}
+	case (over || a.relieved()) && !blind && !slices.ContainsFunc(a.Rules, a.firesForOutage):
 		s.close(cfg, now, a)
-	case e.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN && sight.Description != nil && a.grown(now, sight.Description.GetAll()),
-		len(rules) > 0 && a.elsewhere(sight.Description.GetEvent()):
-		a.describe(sight.Description)
+	case e.GetClosedAt() == nil && (a.Event == 0 || sight.Description != nil) && a.grown(now, d.GetAll()),
+		(len(s.unexcused(now, sight)) > 0 || a.holdsOutage()) && a.elsewhere(sight.Description.GetEvent()):
+		a.describe(d)
 		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, a.To)
 	case len(behind) > 0:
 		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, behind)
 	}
 }
 
-// untold leaves out the rules under which an event's present round has had an alert that is closed, unless it has a new outage.
+// untold leaves out the rules under which an event's present round has had an alert that is closed.
 // Those that were described without some shards get the figures that are known now.
-func (s *State) untold(now route.Time, sight *Sight, rules []string) []string {
+func (s *State) untold(sight *Sight, rules []string) []string {
 	lacks := func(d *api.Description) uint32 { return d.GetEvent().GetTally().GetShardsBehind() }
 	for _, a := range s.Alerts {
 		if a.Closed == 0 || a.Reopened || a.Event != sight.Event.GetId() || a.Round < sight.Event.GetRound() {
 			continue
 		}
-		rules = slices.DeleteFunc(slices.Clone(rules), func(rule string) bool {
-			anew := a.Postings[rule].Ended != 0 && (sight.CutOff > 0 || !Lasted(sight.Event, now))
-			return slices.Contains(a.Rules, rule) && !anew
-		})
+		rules = slices.DeleteFunc(slices.Clone(rules), func(rule string) bool { return slices.Contains(a.Rules, rule) })
 		if d := sight.Description; d != nil && d.GetEvent().GetClosedAt() != nil && lacks(d) < lacks(a.Description.Is) {
 			a.describe(d)
 		}
@@ -341,11 +326,10 @@ func (a *Alert) addShards(shards []int) {
 // refresh keeps up with what is said of the event.
 func (a *Alert) refresh(now route.Time, sight *Sight) {
 	e, held := sight.Event, a.Description.Is
-	moved := (a.CutOff == 0) != (sight.CutOff == 0) || held.GetEvent().GetId() != e.GetId() || held.GetEvent().GetRound() != e.GetRound() || held.GetEvent().GetStatus() != e.GetStatus()
+	moved := held.GetEvent().GetId() != e.GetId() || held.GetEvent().GetRound() != e.GetRound() || held.GetEvent().GetStatus() != e.GetStatus()
 	if sight.Description != nil && (moved || now.Sub(wire.Time(held.GetAsOf())) >= refreshEvery) {
 		a.describe(sight.Description)
 	}
-	a.CutOff, a.Mended = sight.CutOff, sight.CutOff == 0 && (a.Mended || a.CutOff > 0)
 }
 
 func (a *Alert) describe(d *api.Description) {
@@ -384,9 +368,6 @@ func (a *Alert) hold(cfg Config) time.Duration {
 // widen adds the rules that match now, and announces the alert to the webhooks that they bring in.
 // It returns those that knew of the alert already, and must hear of a further rule.
 func (s *State) widen(cfg Config, now route.Time, a *Alert, rules []string, d *api.Description) (behind []string) {
-	if a.Spread != nil {
-		cfg.Receivers = nil
-	}
 	var newcomers []string
 	knew := slices.Clone(a.To)
 	for _, rule := range cfg.InForce() {
@@ -435,7 +416,12 @@ func (c Config) receivers(webhooks bool) (names []string) {
 // grown reports whether the event has become much worse than its webhooks last heard.
 func (a *Alert) grown(now route.Time, all *api.Impact) bool {
 	return all.GetPaths()/10 > a.Told.Paths || now.Sub(a.Told.At) >= updateEvery &&
-		(all.GetPaths() >= 2*a.Told.Paths || all.GetUnreachable() > max(2*a.Told.Unreachable, all.GetPaths()/20))
+		(all.GetPaths() >= 2*a.Told.Paths || a.unreachable(all) > max(2*a.Told.Unreachable, all.GetPaths()/20))
+}
+
+func (a *Alert) unreachable(all *api.Impact) uint32 {
+	t := a.cutOff()
+	return max(all.GetUnreachable(), t.Measured+t.Inferred)
 }
 
 // elsewhere reports whether a later round is another failure of the same paths, at a place that the webhooks have not heard of.
@@ -455,7 +441,7 @@ func blamed(e *api.Event) []*api.Suspect {
 }
 
 func (s *State) close(cfg Config, now route.Time, a *Alert) {
-	a.Closed, a.Remnant, a.Witnesses, a.Unresolved = now, nil, nil, postedTo(a.Postings)
+	a.Closed, a.Witnesses, a.Unresolved = now, nil, postedTo(a.Postings)
 	s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_CLOSED, a.To)
 }
 
@@ -463,13 +449,10 @@ func (s *State) tell(cfg Config, now route.Time, a *Alert, kind api.NoticeKind, 
 	m := s.Message(a)
 	if len(to) == len(a.To) {
 		all, e := m.GetDescription().GetAll(), m.GetDescription().GetEvent()
-		a.Told = told{now, all.GetPaths(), all.GetUnreachable(), e.GetRound(), a.Told.Hops}
+		a.Told = told{now, all.GetPaths(), a.unreachable(all), e.GetRound(), a.Told.Hops}
 		for _, s := range blamed(e) {
 			a.Told.Hops = including(a.Told.Hops, s.GetAddress())
 		}
-	}
-	if whole := s.whole(a); whole != nil && kind != api.NoticeKind_NOTICE_KIND_CLOSED {
-		s.tell(cfg, now, whole, api.NoticeKind_NOTICE_KIND_UPDATED, whole.To)
 	}
 	n := &api.Notice{Kind: kind, At: wire.Stamp(now), Summary: m.GetSummary(), Url: a.Link(cfg), Alert: m}
 	n.Severity = cfg.severity(a.Rules)
@@ -492,8 +475,10 @@ func (s *State) amend(update *api.Notice, to []string) []string {
 
 // Link returns the address of the event on the web page, or "".
 func (a *Alert) Link(cfg Config) string {
-	if !a.HasEvent() {
+	if len(a.Unheard) > 0 {
 		return cfg.Link("cluster")
+	} else if a.Event == 0 {
+		return cfg.Link("events")
 	}
 	return cfg.Link(fmt.Sprint("event/", a.Event))
 }
@@ -502,9 +487,9 @@ func (a *Alert) Link(cfg Config) string {
 func (s *State) expire(cfg Config, look *Look) (abandoned []*Letter) {
 	now := look.At
 	for _, a := range s.Alerts {
-		seen := slices.ContainsFunc(look.Events, func(sight *Sight) bool { return sight.Event.GetId() == a.Event })
-		// An event is out of sight for a moment at the start of each round, and for good once retention has ended.
-		if a.Closed == 0 && a.HasEvent() && !seen && !look.Partial && s.Through.Sub(wire.Time(a.Description.Is.GetAsOf())) > keepAlerts {
+		holds := slices.ContainsFunc(look.Outages, func(o *Outage) bool { return o.Alert == a.ID && o.Holds })
+		// An event is out of sight for good once retention has ended.
+		if a.Closed == 0 && a.Event != 0 && look.sight(a.Event) == nil && !holds && !look.Partial && s.Through.Sub(wire.Time(a.Description.Is.GetAsOf())) > keepAlerts {
 			s.close(cfg, now, a)
 		}
 	}

@@ -14,7 +14,9 @@ import (
 	"pgregory.net/rapid"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/outage"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
@@ -112,6 +114,10 @@ func (w *world) look(s *State) *Look {
 		}
 		for _, rule := range w.cfg.InForce() {
 			x := Extent{Tracked: 100_000_000, Paths: e.Tally.Reported, Unreachable: w.broken[e.Id]}
+			if rule.MinUnreachable > 0 {
+				look.Outages = append(look.Outages, outageOf(s, w.cfg, rule, sight, x)...)
+				continue
+			}
 			if rule.Matches(x) {
 				sight.Rules = append(sight.Rules, rule.Name)
 			}
@@ -434,4 +440,22 @@ func TestARoundAtAnotherPlaceIsToldOnce(t *testing.T) {
 	if n := w.expect("pager", "opened 1", "updated 1")[1]; !strings.Contains(n.GetSummary(), "192.0.2.7") {
 		t.Errorf("the update says %q", n.GetSummary())
 	}
+}
+
+// outageOf has an event's unreachable paths cut off while it is open.
+func outageOf(s *State, cfg Config, rule Rule, sight *Sight, x Extent) []*Outage {
+	e := sight.Event
+	o := &Outage{Rule: rule.Name, Event: e.GetId(), Ended: wire.Time(e.GetClosedAt()), Holds: e.GetClosedAt() == nil && rule.Matches(x)}
+	if o.Holds {
+		o.Cuts = outage.Cuts{{Path: cutoff.Path{Spell: cutoff.Spell{Event: e.GetId()}, Paths: x.Unreachable}, Sure: float64(x.Unreachable)}}
+	}
+	for _, a := range s.Claimants(cfg, rule.Name) {
+		if a.Event == e.GetId() {
+			o.Alert = a.ID
+		}
+	}
+	if o.Alert == 0 && (!o.Holds || s.ExcusesOutage(sight, wire.Time(sight.Description.GetAsOf()))) {
+		return nil
+	}
+	return []*Outage{o}
 }

@@ -32,8 +32,8 @@ func Lasted(e *api.Event, now route.Time) bool {
 	return e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED || e.GetStatus() == api.EventStatus_EVENT_STATUS_OPEN && now >= newsUntil(e)
 }
 
-// stale reports whether a round had lasted before the time that a look makes up for, and cuts off too few paths to be judged again.
+// stale reports whether a round had lasted before the time that a look makes up for.
 func (s *State) stale(sight *Sight, now route.Time) bool {
 	until := newsUntil(sight.Event)
-	return until < s.SinceWhole(now) && until != wire.Time(sight.Event.GetClosedAt()) && sight.CutOff == 0 && len(sight.Outlasting) == 0
+	return until < s.SinceWhole(now) && until != wire.Time(sight.Event.GetClosedAt()) && len(sight.OnDetour) == 0
 }

@@ -2,101 +2,345 @@ package alert
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/outage"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
-// A rule on unreachable paths fires for an outage, which may end, and come again, while its round goes on.
+// A rule on unreachable paths fires for an outage, whatever events come and go meanwhile. journal/set-of-cut-paths.md has the reasons.
 
-// Page is the time for which a round's alert has fired under a rule. To is zero while it does.
-type Page struct {
-	Event uint64
-	Round uint32
-	// Overlaps says that its round was open when the other was shown.
-	Overlaps        bool
-	Began, From, To route.Time
+const (
+	// recountEvery spaces the changes to an outage's counts that nobody is told of.
+	recountEvery = 10 * time.Second
+	// pagedLately is how long a page speaks for the further rules that its outage comes to match.
+	pagedLately = time.Minute
+)
+
+// Outage is some of the paths that are cut off under a rule.
+type Outage struct {
+	Rule string
+	// Alert is the ID of the firing one that has told of it. It is zero for a new outage, which matches the rule.
+	Alert uint64
+	Cuts  outage.Cuts
+	// Event is that of most of its paths, or zero. Description is set if neither it nor its alert has one.
+	Event       uint64
+	Description *api.Description
+	// Holds says that enough of its paths may be cut off to match. Threshold is how many that takes.
+	Holds     bool
+	Threshold uint32
+	// Ended is when the last of its events closed, or zero.
+	Ended route.Time
+	// Recovering says how far the checks have come, if only the wait for the rest of them holds it.
+	Recovering string
+	Shards     []int
+	Witnesses  Witnesses
 }
 
-// PagesBeside returns those of other events that have fired during a round, oldest first.
-func (s *State) PagesBeside(e *api.Event, rule string) (pages []Page) {
+// Tally is how an outage stands under one of its alert's rules.
+type Tally struct {
+	Measured uint32     `cbor:"1,keyasint,omitempty"`
+	Inferred uint32     `cbor:"2,keyasint,omitempty"`
+	At       route.Time `cbor:"3,keyasint,omitempty"`
+	// Calm is since when it has been too small for the rule.
+	Calm route.Time `cbor:"4,keyasint,omitempty"`
+	// Peak is about the most paths that it had, and Fell when it came to have half of that. Left is the fewest that it has had since a hold later.
+	Peak uint32     `cbor:"5,keyasint,omitempty"`
+	Fell route.Time `cbor:"6,keyasint,omitempty"`
+	Left uint32     `cbor:"7,keyasint,omitempty"`
+	// Relapsed is when it last paged anew.
+	Relapsed   route.Time `cbor:"8,keyasint,omitempty"`
+	Recovering string     `cbor:"9,keyasint,omitempty"`
+}
+
+// Relapse returns with how many paths an outage that was over but for a few has come again, or zero if it was not.
+func (t *Tally) Relapse(threshold uint32) uint32 {
+	if t == nil || t.Left == 0 {
+		return 0
+	}
+	return t.Left + max(t.Left, threshold)
+}
+
+func (t *Tally) take(o *Outage, now route.Time, hold time.Duration) {
+	most := o.Cuts.Most().Paths
+	if measured := o.Cuts.Measured(); (measured != t.Measured || most-measured != t.Inferred) && (now.Sub(t.At) >= recountEvery || !o.Holds) {
+		t.Measured, t.Inferred, t.At = measured, most-measured, now
+	}
+	switch {
+	case o.Holds:
+		t.Calm = 0
+	case o.Ended != 0:
+		t.Calm = o.Ended
+	default:
+		t.Calm = cmp.Or(t.Calm, now)
+	}
+	switch {
+	case most > t.Peak+t.Peak/8:
+		t.Peak, t.Fell = most, 0
+	case 2*most > t.Peak:
+		t.Fell = 0
+	case t.Fell == 0:
+		t.Fell = now
+	case now.Sub(t.Fell) >= hold && o.Holds && (t.Left == 0 || most < t.Left-t.Left/8):
+		t.Left = most
+	}
+}
+
+// cutOff returns the tally of the rule that counts the most paths, or an empty one.
+func (a *Alert) cutOff() (largest Tally) {
+	for _, rule := range a.Rules {
+		if p := a.Postings[rule]; p.Tally != nil && p.Ended == 0 && p.Tally.Measured+p.Tally.Inferred > largest.Measured+largest.Inferred {
+			largest = *p.Tally
+		}
+	}
+	return largest
+}
+
+func (a *Alert) firesUnder(rule string) bool {
+	return slices.Contains(a.Rules, rule) && a.Postings[rule].Ended == 0
+}
+
+func (a *Alert) firesForOutage(rule string) bool {
+	return a.firesUnder(rule) && a.Postings[rule].Tally != nil
+}
+
+// holdsOutage reports whether a rule on unreachable paths fires, and may go on doing so.
+func (a *Alert) holdsOutage() bool {
+	return slices.ContainsFunc(a.Rules, func(rule string) bool { return a.firesForOutage(rule) && a.Postings[rule].Tally.Calm == 0 })
+}
+
+// Claimants returns the firing alerts that speak for a rule: its own, and those of rules that are gone, since it may be one of them renamed.
+func (s *State) Claimants(cfg Config, rule string) (alerts []*Alert) {
+	var heirs []*Alert
 	for _, a := range s.Alerts {
-		its, posted := a.Description.Is.GetEvent(), a.Postings[rule]
-		overlaps := its.GetClosedAt() == nil || wire.Time(its.GetClosedAt()) > wire.Time(e.GetOpenedAt())
-		p := Page{a.Event, a.Round, overlaps, wire.Time(its.GetBeganAt()), posted.From, cmp.Or(posted.Ended, a.Closed)}
-		paged := slices.Contains(a.Rules, rule) || slices.Contains(a.PagedElsewhere, rule)
-		if a.HasEvent() && !a.Reopened && a.Event != e.GetId() && paged && (p.To == 0 || p.To > wire.Time(e.GetBeganAt())) {
-			pages = append(pages, p)
+		switch orphan := func(name string) bool { return a.firesForOutage(name) && !cfg.onOutages(name) }; {
+		case a.Closed != 0 || a.Claim == nil:
+		case a.firesForOutage(rule):
+			alerts = append(alerts, a)
+		case slices.ContainsFunc(a.Rules, orphan) && !slices.Contains(a.Rules, rule):
+			heirs = append(heirs, a)
 		}
 	}
-	return pages
+	return append(alerts, heirs...)
 }
 
-// AnsweredUntil returns the time up to which a round's outages are no news under a rule, since their alert or their window has ended.
-func (s *State) AnsweredUntil(e *api.Event, rule string, now route.Time) (until route.Time) {
+func (c Config) onOutages(name string) bool {
+	return slices.ContainsFunc(c.InForce(), func(r Rule) bool { return r.Name == name && r.MinUnreachable > 0 })
+}
+
+// Told reports whether an alert has fired under a rule for an event's present round, or for an outage that went on when it was shown.
+func (s *State) Told(e *api.Event, rule string) bool {
+	return slices.ContainsFunc(s.Alerts, func(a *Alert) bool {
+		its := a.Event == e.GetId() || slices.Contains(a.Parts, e.GetId()) || a.Event == 0 && a.Claim != nil && a.Opened > wire.Time(e.GetBeganAt())
+		ended := cmp.Or(a.Postings[rule].Ended, a.Closed)
+		return its && slices.Contains(a.Rules, rule) && (ended == 0 || ended > wire.Time(e.GetOpenedAt()))
+	})
+}
+
+// adopt has an alert that opened without an event follow the one that has been found for its paths.
+func (s *State) adopt(look *Look, o *Outage) {
+	a := s.firing(o.Alert)
+	if a == nil || a.Event != 0 || look.description(o.Event) == nil {
+		return
+	}
+	if a.Claim.Follow(o.Event); s.following(o.Event) == nil || s.following(o.Event).Closed != 0 {
+		a.Event = o.Event
+	}
+}
+
+func (s *State) firing(id uint64) *Alert {
 	for _, a := range s.Alerts {
-		for name, p := range a.Postings {
-			if a.Event == e.GetId() && (name == rule || a.Closed != 0) && p.Ended > wire.Time(e.GetBeganAt()) { // the rule may have been renamed
-				until = max(until, p.Ended)
-			}
+		if a.ID == id && a.Closed == 0 {
+			return a
 		}
 	}
-	for _, w := range s.Windows {
-		if w.has(e) && w.Plan.Is.GetAllowUnreachable() && !w.inForce(e, now) {
-			until = max(until, w.end().Add(5*time.Second)) // which the least outage brings to sealAfter
-		}
-	}
-	return until
+	return nil
 }
 
-// endRules ends those that have been calm for the hold. It returns the webhooks that must hear of it.
-func (a *Alert) endRules(cfg Config, look *Look, sight *Sight, mayGoOn func(rule string) bool) (to []string) {
+// judgeOutage keeps up with an outage that has been told of, or tells of it.
+func (s *State) judgeOutage(cfg Config, look *Look, o *Outage) {
+	now, a := look.At, s.firing(o.Alert)
+	if a == nil {
+		if o.Alert == 0 {
+			s.raise(cfg, look, o)
+		}
+		return
+	}
+	tally := a.Postings[o.Rule].Tally
+	again := tally.Relapse(o.Threshold)
+	if !a.firesForOutage(o.Rule) && o.Holds || again > 0 && o.Cuts.Least().Paths >= again {
+		s.page(cfg, look, a, o)
+	}
+	if tally = a.Postings[o.Rule].Tally; tally == nil || a.blind(look) {
+		return
+	}
+	a.Claim.Extend(o.Cuts, now)
+	a.keep(o)
+	if tally.take(o, now, a.hold(cfg)); a.Event == 0 && o.Description != nil && tally.At == now {
+		a.describe(o.Description)
+	}
+	news := a.takeParts(o) && o.Cuts.Most().Paths > a.Told.Unreachable
+	if recovering := o.Recovering != "" && now.Sub(o.Ended) >= a.hold(cfg); !recovering {
+		tally.Recovering = ""
+	} else if news = news || tally.Recovering == ""; news || tally.At == now {
+		tally.Recovering = o.Recovering
+	}
+	if news {
+		tally.At = 0
+		tally.take(o, now, a.hold(cfg))
+		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, a.To)
+	}
+}
+
+// takeParts notes the other events that have the outage's paths, and reports whether any is new.
+func (a *Alert) takeParts(o *Outage) (more bool) {
+	const most = 64
+	for _, id := range o.Cuts.Told().Events() {
+		if id != a.Event && !slices.Contains(a.Parts, id) && len(a.Parts) < most && (a.Event != 0 || slices.Contains(a.Claim.Events, id)) {
+			a.Parts, more = append(a.Parts, id), true
+		}
+	}
+	return more
+}
+
+// raise pages for a new outage, under the alert that is about it already, if there is one.
+func (s *State) raise(cfg Config, look *Look, o *Outage) {
+	a := s.following(o.Event)
+	if a == nil || a.Closed != 0 {
+		has := func(c outage.Cut, a *Alert) bool { return a.Claim.Has(c, func(string) bool { return false }) }
+		i := slices.IndexFunc(s.Alerts, func(a *Alert) bool {
+			return a.Closed == 0 && a.Claim != nil && look.At.Sub(a.Claim.Told) < pagedLately && !a.firesUnder(o.Rule) && (o.Event == 0 || a.Event == 0) && has(o.Cuts.Typical(), a)
+		})
+		switch d := look.description(o.Event); {
+		case i >= 0:
+			a = s.Alerts[i]
+		case d != nil:
+			a = s.open(look.At, d.GetEvent(), a)
+			a.follow(look.sight(o.Event))
+			a.describe(d)
+		case o.Description != nil:
+			a = &Alert{ID: s.freeID(look.At), Opened: look.At}
+			s.Alerts = append(s.Alerts, a)
+			a.describe(o.Description)
+		default:
+			return // its event has just moved on, and the next look will catch up
+		}
+	}
+	if !a.firesForOutage(o.Rule) { // as it may by another server's look
+		s.page(cfg, look, a, o)
+	}
+}
+
+// freeID is for an alert that has no event. Events' ids stay under a tenth of it.
+func (s *State) freeID(now route.Time) uint64 {
+	id := uint64(now)
+	for _, a := range s.Alerts {
+		id = max(id, a.ID+1)
+	}
+	return id
+}
+
+// page has an alert fire under an outage's rule, for the first time or anew.
+func (s *State) page(cfg Config, look *Look, a *Alert, o *Outage) {
+	now, d := look.At, cmp.Or(look.description(a.Event), o.Description, a.Description.Is)
+	p, again := a.Postings[o.Rule]
+	again = again && slices.Contains(a.Rules, o.Rule)
+	if a.Claim = cmp.Or(a.Claim, &outage.Claim{}); a.Event != 0 {
+		a.Claim.Follow(a.Event)
+	}
+	a.Claim.Add(o.Cuts, now)
+	a.Breaks = slices.Clone(a.Claim.Hops)
+	a.takeParts(o)
+	a.keep(o)
+	if p.Tally = (&Tally{}); a.Postings == nil {
+		a.Postings = map[string]Posting{}
+	}
+	p.Tally.take(o, now, a.hold(cfg))
+	if a.Postings[o.Rule] = p; again {
+		a.describe(d)
+		s.relapse(cfg, now, a, o.Rule)
+	} else if behind := s.widen(cfg, now, a, []string{o.Rule}, d); len(behind) > 0 {
+		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, behind)
+	}
+}
+
+// relapse pages anew. Pagers take no notice of an alert that they hold already, so it closes and opens in one moment.
+func (s *State) relapse(cfg Config, now route.Time, a *Alert, name string) {
+	first := &Alert{
+		ID: a.ID, Event: a.Event, Round: a.Round, Rules: a.Rules, Opened: a.Opened, Closed: now, Reopened: true,
+		Description: a.Description, Postings: map[string]Posting{},
+	}
+	var to, paged []string
 	for _, rule := range cfg.InForce() {
-		p, fired := a.Postings[rule.Name]
-		since, calm := sight.Calm[rule.Name]
-		if !fired || p.Ended != 0 || !calm || look.Upgrading || mayGoOn(rule.Name) || sight.Holding[rule.Name] > 0 || !a.held(cfg, look, since) {
+		told := slices.DeleteFunc(slices.Clone(a.To), func(receiver string) bool { return !rule.Tells(receiver) })
+		if t := a.Postings[rule.Name].Tally; rule.Name == name {
+			to = told
+		} else if t != nil && t.Relapsed != 0 && now.Sub(t.Relapsed) < pagedLately {
+			paged = append(paged, told...)
+		}
+	}
+	p := a.Postings[name]
+	if p.Ended == 0 { // to Alertmanager, only other labels make another alert
+		first.Postings[name] = Posting{Labels: p.Labels, To: p.To}
+		p.Labels = maps.Clone(p.Labels)
+		last := 0
+		_, _ = fmt.Sscan(p.Labels["round"], &last) // it has none at first
+		p.Labels["round"] = fmt.Sprint(max(int(a.Round), last+1, 2))
+	}
+	p.From, p.Ended, p.Past, p.Tally.Relapsed = now, 0, nil, now
+	a.Postings[name] = p
+	for _, receiver := range p.To {
+		a.owe(receiver, now)
+	}
+	a.Opened, first.Unresolved = now, postedTo(first.Postings)
+	s.Alerts = slices.Insert(s.Alerts, slices.Index(s.Alerts, a), first)
+	unpaged := slices.DeleteFunc(slices.Clone(to), func(receiver string) bool { return slices.Contains(paged, receiver) })
+	s.tell(cfg, now, first, api.NoticeKind_NOTICE_KIND_CLOSED, unpaged)
+	s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_OPENED, unpaged)
+	s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, to)
+}
+
+// endOutages ends the rules that have been calm for the hold, and those that are gone once no other fires. It returns the webhooks that must hear of it.
+func (a *Alert) endOutages(cfg Config, look *Look) (to []string) {
+	end := func(name string) bool {
+		p := a.Postings[name]
+		if p.Tally.Calm == 0 || !a.held(cfg, look, p.Tally.Calm) {
+			return false
+		}
+		p.Ended, p.Tally.Recovering = look.At, ""
+		a.Postings[name] = p
+		return true
+	}
+	var heirCalm route.Time
+	heirFires := false
+	for _, rule := range cfg.InForce() {
+		if rule.MinUnreachable == 0 || !a.firesForOutage(rule.Name) {
+			continue
+		} else if !end(rule.Name) {
+			heirFires = true
 			continue
 		}
-		p.Ended = look.At
-		a.Postings[rule.Name] = p
-		a.describe(sight.Description)
-		to = append(to, slices.DeleteFunc(slices.Clone(a.To), func(name string) bool { return !rule.Tells(name) })...)
-	}
-	a.endRenamed(cfg, look.At)
-	return to
-}
-
-// endRenamed ends the rules that are no longer in force once the alert's rules on outages have, since any of those may be it.
-func (a *Alert) endRenamed(cfg Config, now route.Time) {
-	gone, ended := maps.Clone(a.Postings), false
-	for _, rule := range cfg.InForce() {
-		if rule.MinUnreachable > 0 && slices.Contains(a.Rules, rule.Name) {
-			if ended = gone[rule.Name].Ended != 0; !ended {
-				return
+		heirCalm = a.Postings[rule.Name].Tally.Calm
+		for _, name := range a.To {
+			if rule.Tells(name) {
+				to = including(to, name)
 			}
 		}
-		delete(gone, rule.Name)
 	}
-	for name, p := range gone {
-		if ended && p.Ended == 0 {
-			p.Ended = now
-			a.Postings[name] = p
+	for _, name := range a.Rules {
+		if t := a.Postings[name].Tally; a.firesForOutage(name) && !cfg.onOutages(name) {
+			if t.Calm = cmp.Or(heirCalm, t.Calm, look.At); heirFires {
+				t.Calm = 0
+			}
+			end(name)
 		}
 	}
-}
-
-// endOutages lets a round whose alert closes page for its next outage.
-func (a *Alert) endOutages(cfg Config, now route.Time) {
-	for _, rule := range cfg.InForce() {
-		if p, fired := a.Postings[rule.Name]; fired && rule.MinUnreachable > 0 {
-			p.Ended = cmp.Or(p.Ended, now)
-			a.Postings[rule.Name] = p
-		}
-	}
+	return to
 }
 
 func (a *Alert) endedRules() []string {
@@ -105,9 +349,12 @@ func (a *Alert) endedRules() []string {
 
 func (a *Alert) relieved() bool { return len(a.Rules) > 0 && len(a.endedRules()) == len(a.Rules) }
 
-// concluded reports whether an outage of the round has had an alert that is closed.
-func (s *State) concluded(e *api.Event) bool {
+// PartOf reports whether another event's alert has told of an event's outage, and fired under a rule when this round was shown.
+func (s *State) PartOf(e *api.Event, rule string, now []*Outage) bool {
 	return slices.ContainsFunc(s.Alerts, func(a *Alert) bool {
-		return a.Closed != 0 && a.Event == e.GetId() && a.Round == e.GetRound() && len(a.endedRules()) > 0
+		part := slices.Contains(a.Parts, e.GetId()) || slices.ContainsFunc(now, func(o *Outage) bool {
+			return o.Alert == a.ID && a.Closed == 0 && slices.Contains(o.Cuts.Told().Events(), e.GetId())
+		})
+		return part && a.Event != e.GetId() && slices.Contains(a.Rules, rule) && (a.Closed == 0 || a.Closed > wire.Time(e.GetOpenedAt()))
 	})
 }

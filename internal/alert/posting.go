@@ -14,11 +14,13 @@ import (
 type Posting struct {
 	Labels map[string]string `cbor:"1,keyasint"`
 	To     []string          `cbor:"2,keyasint,omitempty"`
-	// From is when a rule on events first matched, and Ended when it ceased to while its round went on. Both begin at cluster version 2.
+	// From is when a rule on events first matched, and Ended when it ceased to while its alert went on.
 	From  route.Time `cbor:"3,keyasint,omitempty"`
 	Ended route.Time `cbor:"4,keyasint,omitempty"`
 	// Past are the Alertmanagers to which it had ended before they were owed word of another rule.
 	Past []string `cbor:"5,keyasint,omitempty"`
+	// Tally is set for a rule on unreachable paths.
+	Tally *Tally `cbor:"6,keyasint,omitempty"`
 }
 
 // owe has an Alertmanager hear of a rule that has come to fire. Those that have ended there must not fire with it.
@@ -41,15 +43,12 @@ func (a *Alert) End(rule, receiver string, now route.Time) route.Time {
 	return a.Hearing.End(receiver, cmp.Or(p.Ended, a.Closed), now)
 }
 
-func (a *Alert) notePostings(cfg Config, look *Look) {
-	if a.Spread != nil {
-		cfg.Receivers = nil
-	}
+func (a *Alert) notePostings(cfg Config, now route.Time) {
 	known := maps.Clone(a.Postings)
 	a.Postings = cfg.postings(a.Postings, cfg.InForce(), a.Rules, map[string]string{"alertname": "RoutingEvent", "event": fmt.Sprint(a.ID)})
 	for rule, p := range a.Postings {
-		if _, old := known[rule]; !old && !look.Upgrading {
-			p.From = look.At
+		if known[rule].Labels == nil {
+			p.From = now
 			a.Postings[rule] = p
 		}
 	}
@@ -61,8 +60,8 @@ func (c Config) postings(postings map[string]Posting, rules []Rule, matched []st
 		if !slices.Contains(matched, rule.Name) {
 			continue
 		}
-		p, known := postings[rule.Name]
-		if !known {
+		p := postings[rule.Name]
+		if p.Labels == nil {
 			p.Labels = rule.labelsWith(identity)
 		}
 		for _, name := range c.alertmanagers() {

@@ -27,9 +27,15 @@ func (a *Alert) summary() string {
 	d := a.Description.Is
 	e := d.GetEvent()
 	head, lasted := fmt.Sprint("Event ", a.ID), Lasted(e, max(wire.Time(d.GetAsOf()), a.Closed))
+	if a.ID > uint64(a.Opened)/10 { // it opened before its event was found
+		head = fmt.Sprint("Event ", a.Event)
+	}
+	name := head
 	switch {
-	case !a.HasEvent():
+	case len(a.Unheard) > 0:
 		return a.unheardSummary()
+	case a.Event == 0:
+		return a.outageSummary()
 	case a.Reopened:
 		return head + " has cut paths off again, so its alert opens anew"
 	case e.GetMergedInto() != 0:
@@ -52,10 +58,47 @@ func (a *Alert) summary() string {
 	if n := e.GetTally().GetShardsLost(); n > 0 {
 		happened += "; paths that were lost with the data of " + show.Count(n, "shard") + " are not counted"
 	}
-	if a.CutOff > 0 {
-		return fmt.Sprintf("Event %d has left %s unreachable, or not seen to be back. In all: %s", a.ID, show.Count(a.CutOff, "path"), happened)
+	switch t := a.cutOff(); {
+	case a.Closed != 0:
+	case t.Recovering != "":
+		return fmt.Sprintf("%s is recovering: %s. In all: %s", name, t.Recovering, happened)
+	case a.CutOff > 0:
+		head = fmt.Sprintf("%s has left %s unreachable, or not seen to be back. In all", name, show.Count(a.CutOff, "path"))
+	case t.Measured+t.Inferred > 0:
+		happened += ". Cut off now: " + t.text()
+	}
+	if len(a.Parts) > 0 {
+		happened += ". Also part of this outage: " + a.partsText()
 	}
 	return head + ": " + happened
+}
+
+// outageSummary is for an alert that has no event.
+func (a *Alert) outageSummary() string {
+	happened := show.Happened(a.Description.Is.GetEvent())
+	switch {
+	case a.Reopened:
+		return "An outage has cut paths off again, so its alert opens anew"
+	case a.Closed != 0:
+		return "An outage no longer leaves enough paths unreachable for an alert. When last counted: " + happened
+	}
+	return "Outage: " + happened
+}
+
+func (t Tally) text() string {
+	if t.Inferred == 0 {
+		return show.Number(t.Measured) + " measured"
+	}
+	return fmt.Sprintf("%s measured, %s more inferred", show.Number(t.Measured), show.Number(t.Inferred))
+}
+
+func (a *Alert) partsText() string {
+	const named = 5
+	text := "event " + strings.ReplaceAll(strings.Trim(fmt.Sprint(a.Parts[:min(len(a.Parts), named)]), "[]"), " ", ", event ")
+	if len(a.Parts) > named {
+		text += fmt.Sprintf(" and %d more", len(a.Parts)-named)
+	}
+	return text
 }
 
 // withEffect gives an effect to the event of an alert that was stored in format 1.
@@ -67,12 +110,20 @@ func withEffect(d *api.Description) *api.Event {
 
 func (a *Alert) details() string {
 	const roundsTold = 5
-	if !a.HasEvent() {
+	if len(a.Unheard) > 0 {
 		return a.unheardDetails()
 	}
 	d := a.Description.Is
 	e, tally := d.GetEvent(), d.GetEvent().GetTally()
 	lines := []string{"Status: " + show.Course(e)}
+	if a.Event == 0 && a.Closed != 0 {
+		lines[0] = "Status: over, having begun at " + show.When(e.GetBeganAt())
+	}
+	for _, rule := range a.Rules {
+		if a.firesForOutage(rule) && a.Closed == 0 {
+			lines = append(lines, fmt.Sprintf("Cut off now under %s: %s", show.Text(rule), a.Postings[rule].Tally.text()))
+		}
+	}
 	if ended := a.endedRules(); len(ended) > 0 && a.Closed == 0 {
 		lines = append(lines, "Too few paths are still unreachable for: "+strings.Join(ended, ", "))
 	}
@@ -85,6 +136,9 @@ func (a *Alert) details() string {
 	lines = appendTop(lines, "Labels", d.GetLabels())
 	lines = appendTop(lines, "Origins", d.GetOrigins())
 	lines = appendTop(lines, fmt.Sprintf("Vantage points (%d)", tally.GetVantagePoints()), d.GetVantagePoints())
+	if a.Event == 0 {
+		return strings.Join(append(lines, "No event has these paths. `changewatch paths --unreachable` lists them."), "\n")
+	}
 	if all := d.GetAll(); all.GetTimed() > 0 {
 		lines = append(lines, "Round trip: "+show.RoundTrip(all))
 	}

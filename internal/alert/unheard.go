@@ -47,7 +47,7 @@ func (s *State) judgeUnheard(cfg Config, look *Look) {
 	})
 	untold := silent
 	for _, a := range s.Alerts {
-		if !a.HasEvent() && a.Closed == 0 {
+		if len(a.Unheard) > 0 && a.Closed == 0 {
 			own := silent.those(a.isAbout)
 			s.widen(cfg, look.At, a, own.rules(cfg, look, own), a.Description.Is)
 			s.followUnheard(cfg, look, a)
@@ -58,7 +58,7 @@ func (s *State) judgeUnheard(cfg Config, look *Look) {
 	if len(untold) == 0 {
 		s.sumUnheard(cfg, look, silent)
 	} else if slices.ContainsFunc(untold, func(c Caller) bool { return look.At.Sub(c.Since) >= UnheardFor }) {
-		a := &Alert{ID: uint64(look.At), Opened: look.At} // events' ids stay under a tenth of that
+		a := &Alert{ID: s.freeID(look.At), Opened: look.At}
 		a.describeUnheard(look.At, untold)
 		s.Alerts = append(s.Alerts, a)
 		s.widen(cfg, look.At, a, untold.rules(cfg, look, silent), a.Description.Is)
@@ -67,9 +67,11 @@ func (s *State) judgeUnheard(cfg Config, look *Look) {
 
 // sumUnheard gives a rule that only the vantage points of several alerts match together to the first of those.
 func (s *State) sumUnheard(cfg Config, look *Look, silent RollCall) {
-	firing := slices.DeleteFunc(slices.Clone(s.Alerts), func(a *Alert) bool { return a.HasEvent() || a.Closed != 0 })
+	firing := slices.DeleteFunc(slices.Clone(s.Alerts), func(a *Alert) bool { return len(a.Unheard) == 0 || a.Closed != 0 })
 	for _, a := range firing {
-		rules := slices.DeleteFunc(silent.those(a.isAbout).rules(cfg, look, silent), func(rule string) bool { return fireUnder(firing, rule) })
+		rules := slices.DeleteFunc(silent.those(a.isAbout).rules(cfg, look, silent), func(rule string) bool {
+			return slices.ContainsFunc(firing, func(a *Alert) bool { return a.firesUnder(rule) })
+		})
 		s.widen(cfg, look.At, a, rules, a.Description.Is)
 	}
 }
@@ -158,6 +160,3 @@ func (a *Alert) unheardSummary() string {
 func (a *Alert) unheardDetails() string {
 	return "Vantage points: " + strings.Join(a.Unheard, ", ") + "\nThere is no event. `changewatch vantage-points` shows what each prober last said."
 }
-
-// HasEvent reports whether it follows an event, and not vantage points.
-func (a *Alert) HasEvent() bool { return len(a.Unheard) == 0 }

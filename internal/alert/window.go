@@ -169,9 +169,9 @@ func (s *State) unexcused(now route.Time, sight *Sight) []string {
 	for _, w := range s.Windows {
 		switch inForce := w.has(sight.Event) && w.inForce(sight.Event, now); {
 		case inForce && w.Plan.Is.GetAllowUnreachable():
-			return sight.Outlasting
+			return sight.OnDetour
 		case inForce || w.returning(sight.Event, now):
-			rules = slices.Concat(sight.Piercing, sight.Outlasting)
+			rules = slices.Concat(sight.Piercing, sight.OnDetour)
 		}
 	}
 	return rules
@@ -215,7 +215,6 @@ func (s *State) NeedsShifts(sight *Sight) bool {
 func (s *State) Message(a *Alert) *api.Alert {
 	const most = 5
 	m, e := a.Message(), a.Description.Is.GetEvent()
-	s.addParts(m, a)
 	var names []string
 	for _, w := range s.Windows {
 		if w.spans(wire.Time(e.GetBeganAt())) && !w.has(e) && len(names) < most {
@@ -318,7 +317,27 @@ func (w *Window) AllowsOutages(now route.Time) bool {
 	return w.Plan.Is.GetAllowUnreachable() && w.start() <= now && now.Sub(w.end()) < sealAfter
 }
 
-// ExcusesOutage reports whether such a window covers an open event.
-func (s *State) ExcusesOutage(e *api.Event, now route.Time) bool {
-	return slices.ContainsFunc(s.Windows, func(w *Window) bool { return w.AllowsOutages(now) && w.has(e) })
+// ExcusesOutage reports whether such a window covers an event, or did until it ended if the event did not outlast it.
+func (s *State) ExcusesOutage(sight *Sight, now route.Time) bool {
+	return slices.ContainsFunc(s.Windows, func(w *Window) bool {
+		e := sight.Event
+		covers := w.has(e) || !w.Sealed && w.spans(wire.Time(e.GetBeganAt())) && w.explains(sight.Site)
+		return covers && w.Plan.Is.GetAllowUnreachable() && min(cmp.Or(wire.Time(e.GetClosedAt()), now), now).Sub(w.end()) < sealAfter
+	})
+}
+
+// ExcusesCut is ExcusesOutage for a path that no event has, and that was cut off at some time.
+func (s *State) ExcusesCut(site Site, at, now route.Time) bool {
+	return slices.ContainsFunc(s.Windows, func(w *Window) bool { return w.AllowsOutages(now) && w.start() <= at && w.explains(site) })
+}
+
+// LastAllowed returns the first start and the last end of the windows that allowed outages, and have ended since some time.
+func (s *State) LastAllowed(since, now route.Time) (start, end route.Time) {
+	start = since
+	for _, w := range s.Windows {
+		if w.Plan.Is.GetAllowUnreachable() && since < w.end() && w.end() <= now {
+			start, end = min(start, w.start()), max(end, w.end())
+		}
+	}
+	return start, end
 }

@@ -19,14 +19,6 @@ type Witness struct {
 	Usual route.Route
 }
 
-// NewWitness keeps of a usual route only as much as shows whether another gets as far.
-func NewWitness(vp route.VP, dest route.Addr, usual route.Route) Witness {
-	if usual.Stop == route.Reached {
-		usual.Hops = []route.Addr{usual.Last()}
-	}
-	return Witness{VP: vp, Dest: dest, Usual: usual}
-}
-
 // Witnesses show whether an outage is over if a shard's record of it is lost. They are an even draw from Of paths.
 type Witnesses struct {
 	Of    uint32    `cbor:"1,keyasint"`
@@ -55,16 +47,14 @@ func (w Witnesses) With(more Witnesses) Witnesses {
 	return both
 }
 
-// keepWitnesses never drops one for being out of sight, since a shard that has lost its data takes a while to say so.
-func (a *Alert) keepWitnesses(sight *Sight) {
-	for rule, more := range sight.Witnesses {
-		if slices.Contains(a.Rules, rule) {
-			if a.Witnesses == nil {
-				a.Witnesses = map[string]Witnesses{}
-			}
-			a.Witnesses[rule] = a.Witnesses[rule].With(more)
-		}
+// keep never drops a witness for being out of sight, since a shard that has lost its data takes a while to say so.
+func (a *Alert) keep(o *Outage) {
+	if a.addShards(o.Shards); len(o.Witnesses.Paths) == 0 {
+		return
+	} else if a.Witnesses == nil {
+		a.Witnesses = map[string]Witnesses{}
 	}
+	a.Witnesses[o.Rule] = a.Witnesses[o.Rule].With(o.Witnesses)
 }
 
 // WitnessesOf returns those that an event's alert has kept for a rule.

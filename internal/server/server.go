@@ -104,7 +104,7 @@ func Open(cfg Config) (*Server, error) {
 	}
 	s.succession = s.watchSuccession()
 	s.Service = query.New(s.replicas)
-	s.Sieve = s.SieveUnreachable
+	s.Sieve, s.HasOldPeers = s.SieveUnreachable, s.Mixed
 	s.Places = s.Desk
 	s.routes()
 	return s, nil

@@ -1,6 +1,6 @@
 # A customer is paged for paths that were only inferred to be dark
 
-**Still open.** An independent model found it.
+**Fixed** by [a draw during the wait](../set-of-cut-paths.md#inference). An independent model found it. The rest of this note is from before.
 
 **How it shows.** On a mock network, a router dropped 20,000 paths but for 46 of one customer's 50, which were scattered among the rest. That customer's rule on 15 paged.
 When the 46 were in one prefix, the planner cleared them in time, even with a `wait` of 3 s.

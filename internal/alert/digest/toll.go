@@ -9,7 +9,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// Spell is what one round of an event did to some paths.
+// Spell is what one round of an event did to some paths. Event is zero for those that were cut off without one.
 type Spell struct {
 	Event    uint64
 	From, To route.Time
@@ -43,6 +43,7 @@ func (s Span) Toll(name string, spells []Spell) *api.Toll {
 	t := &api.Toll{Name: name, ReroutedSeries: make([]float32, steps), DarkSeries: make([]float32, steps)}
 	rerouted, dark, events := meter{series: t.ReroutedSeries}, meter{series: t.DarkSeries}, map[uint64]bool{}
 	var parts []part
+	rounds := 0
 	for _, spell := range spells {
 		to := min(cmp.Or(spell.To, s.Until), s.Until)
 		for _, p := range slices.Backward(spell.Phases) {
@@ -51,6 +52,10 @@ func (s Span) Toll(name string, spells []Spell) *api.Toll {
 			}
 		}
 		t.Estimated = t.Estimated || spell.Estimated
+		if spell.Event == 0 {
+			continue
+		}
+		rounds++
 		if events[spell.Event] = true; spell.Paths > t.MostPaths {
 			t.MostPaths, t.LargestEventId = spell.Paths, spell.Event
 		}
@@ -67,7 +72,7 @@ func (s Span) Toll(name string, spells []Spell) *api.Toll {
 		dark.add(s, p.From, p.to, p.Dark)
 		t.UnknownPathMinutes += float64(p.Unknown+p.LastDark) * p.to.Sub(p.From).Minutes()
 	}
-	t.Events, t.Flaps = uint32(len(events)), uint32(len(spells)-len(events))
+	t.Events, t.Flaps = uint32(len(events)), uint32(rounds-len(events))
 	t.ReroutedMinutes, t.ReroutedPathMinutes, t.DarkMinutes, t.DarkPathMinutes = rerouted.minutes, rerouted.pathMinutes, dark.minutes, dark.pathMinutes
 	return t
 }

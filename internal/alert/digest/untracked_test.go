@@ -25,8 +25,8 @@ func TestAPathIsNotDarkWhileItIsRemoved(t *testing.T) {
 	if got := sample.Phases(25, nil); !slices.Equal(got, want) || sample.Impact(25).GetUnreachable() != 5 {
 		t.Errorf("the phases are %v, and the impact is %v", got, sample.Impact(25))
 	}
-	if most, relieved := sample.AtMost(); most.Impact(25).GetUnreachable() != 5 || !relieved {
-		t.Errorf("at most the impact is %v, and it has eased: %v", most.Impact(25), relieved)
+	if most := sample.AtMost(); most.Impact(25).GetUnreachable() != 5 {
+		t.Errorf("at most the impact is %v", most.Impact(25))
 	}
 	if sample.AtWorst(); sample.Impact(25).GetUnreachable() != 25 {
 		t.Errorf("at its worst the impact is %v", sample.Impact(25))

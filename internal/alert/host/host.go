@@ -13,6 +13,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
+	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/watched"
 )
@@ -41,6 +42,10 @@ type Host interface {
 	Among(*watched.Own, *border.Region) Paths
 	// ListCutShort lists only those of an event's paths that were traced as cut off. It must wait for an upgrade's end.
 	ListCutShort(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)
+	// CutOff returns the paths that are cut off now, or one in so many where they are not few. Servers of the last release refuse it.
+	CutOff(ctx context.Context, of *api.PathFilter, oneIn uint32) (cutoff.Set, error)
+	// Spells is CutOff for a span of time.
+	Spells(ctx context.Context, of *api.PathFilter, since, until route.Time) ([]cutoff.Path, error)
 	GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error)
 	Trace(context.Context, *api.TraceRequest) (*api.GetRouteResponse, error)
 

@@ -49,7 +49,7 @@ type roundHarm struct {
 	expires time.Time
 }
 
-// pastRound is one that a summary counts.
+// pastRound is one that a summary counts, or a time in which a path was cut off with no event.
 type pastRound struct {
 	event *api.Event
 	*api.Round
@@ -90,6 +90,9 @@ func (d *Assessor) GetSummary(ctx context.Context, req *api.GetSummaryRequest) (
 	}
 	if err == nil {
 		err = d.addHarms(ctx, rounds, req, now, deadline)
+	}
+	if err == nil {
+		rounds, err = d.withSpells(ctx, rounds, req, span, now)
 	}
 	if err != nil {
 		return nil, err
@@ -251,7 +254,7 @@ func tolls(span digest.Span, rounds []pastRound, by api.Grouping) (*api.Toll, []
 	for _, r := range rounds {
 		spell := r.all
 		spell.Event, spell.From, spell.To = r.event.GetId(), wire.Time(r.GetBeganAt()), wire.Time(r.GetClosedAt())
-		spell.NotUndone = spell.To != 0 && r.GetNumber() == r.event.GetRound() && r.event.GetStatus() != api.EventStatus_EVENT_STATUS_UNDONE
+		spell.NotUndone = r.event != nil && spell.To != 0 && r.GetNumber() == r.event.GetRound() && r.event.GetStatus() != api.EventStatus_EVENT_STATUS_UNDONE
 		counted := func() digest.Spell {
 			s := spell
 			if s.To == 0 || s.NotUndone {

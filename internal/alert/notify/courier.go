@@ -114,7 +114,7 @@ func (c *webhookCourier) send(ctx context.Context, state *alert.State, notices [
 		done := (*alert.State).Accepted
 		if err := c.to.Send(ctx, time.Now(), n.GetId(), message); errors.Is(err, ErrNothingToSend) {
 			done = (*alert.State).Skipped
-		} else if pause, asked := AsksForQuiet(err); asked && !c.Host.Upgrading() {
+		} else if pause, asked := AsksForQuiet(err); asked {
 			return errors.Join(err, c.note(ctx, func(now route.Time, s *alert.State) { s.Pause(c.to.Receiver, now, now.Add(pause)) }))
 		} else if err != nil {
 			return err

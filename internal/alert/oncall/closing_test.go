@@ -124,7 +124,7 @@ func TestPathsThatARepairLeftCutOffPageOnce(t *testing.T) {
 		}, "opened closed"},
 		"they were back between": {func(s *scene) {
 			for _, p := range s.paths {
-				p.OldRoute.MeasuredAt = s.earlier.GetClosedAt()
+				p.OldRoute.MeasuredAt, p.NewRoute, p.Route, s.backBetween = s.earlier.GetClosedAt(), s.way(2), s.way(2), true
 			}
 		}, "opened opened"},
 		"a router further on cuts them off": {func(s *scene) {

@@ -9,8 +9,8 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
-	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/outage"
 	"changewatch.dev/changewatch/internal/alert/recovery"
 	"changewatch.dev/changewatch/internal/alert/summons"
 	"changewatch.dev/changewatch/internal/route"
@@ -21,15 +21,30 @@ import (
 // A shard that has lost its data knows neither an event's paths nor their usual routes. The catalog still has some of each:
 // an alert's witnesses or, failing those, the event's example. They stand in for the paths that were lost.
 
-func witnessesOf(sample digest.Sample, paths []*api.Path, unreachable uint32) alert.Witnesses {
-	w := alert.Witnesses{Of: unreachable}
-	for i, p := range paths {
-		if sample.IsCutOff(i) {
-			dest, _ := route.ParseAddr(p.GetDestination()) // the server has just spelt it
-			w.Paths = append(w.Paths, alert.NewWitness(route.VP(p.GetVantagePoint()), dest, sample.Usual(i)))
+func witnessesOf(cuts outage.Cuts) alert.Witnesses {
+	w := alert.Witnesses{Of: cuts.Most().Paths}
+	for _, c := range cuts {
+		if c.Paths > 0 {
+			w.Paths = append(w.Paths, alert.Witness{VP: c.VP, Dest: c.Dest, Usual: c.Usual})
 		}
 	}
 	return alert.Witnesses{}.With(w)
+}
+
+// noteLost finds the alerts with no event whose paths were lost at some time, and may be cut off still.
+func (r *ruling) noteLost(at route.Time) error {
+	for _, a := range r.claimants {
+		if a.Event != 0 || at < a.Opened {
+			continue
+		}
+		e := &api.Event{Id: a.ID, BeganAt: wire.Stamp(a.Opened)}
+		if away, err := r.witnessesAway(e, r.rule, a.Witnesses[r.rule.Name]); err != nil {
+			return err
+		} else if away {
+			r.look.Lost = append(r.look.Lost, a.ID)
+		}
+	}
+	return nil
 }
 
 // lostAndAway reports whether an event has lost paths that may still matter to some rules.

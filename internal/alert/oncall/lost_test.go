@@ -38,11 +38,11 @@ func (s emptied) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.L
 
 func TestAnAlertWithoutWitnessesWhosePathsAreLostWaitsForTheEventsExample(t *testing.T) {
 	s := newScene(t, cut)
-	s.upgrading = true
 	s.refuse("ams", 10)
 	s.run(alert.DefaultWait)
 	example := s.paths[0]
-	s.paths, s.watcher.Host, s.upgrading = nil, emptied{s, s.paths}, false
+	s.paths, s.watcher.Host = nil, emptied{s, s.paths}
+	s.edit(func(state *alert.State) { state.Alerts[0].Witnesses = nil })
 	s.run(time.Minute)
 	s.end(api.EventStatus_EVENT_STATUS_SETTLED)
 	fading := s.way(2)

@@ -1,152 +1,307 @@
 package oncall
 
 import (
+	"cmp"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
-	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/alert/impact"
-	"changewatch.dev/changewatch/internal/alert/recovery"
+	"changewatch.dev/changewatch/internal/alert/inventory"
+	"changewatch.dev/changewatch/internal/alert/outage"
+	"changewatch.dev/changewatch/internal/alert/summons"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/route/cutoff"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
-// One round may hold several outages, and one outage may be spread over several events. Each pages once. journal/paging-by-outage.md has the reasons.
+const (
+	// eventAwaited is how much longer than an event's paths others wait, in case one is found for them that can name the place.
+	eventAwaited = 10 * time.Second
+	// newsFor is how long a path that no open event has can raise an alert. Destinations go away for good, too.
+	newsFor = 24 * time.Hour
+	// sampleHits is how many of a sample's paths must be cut off to match a rule, which puts the count within a quarter.
+	sampleHits = 64
+)
 
-// harm is what a round's outages come to under a rule.
-type harm struct {
-	// untold leaves out those that have paged, or that a window has excused.
-	untold alert.Extent
-	// calm says that too few of its paths can still be cut off, and onDetour that a break of their detour matches by itself during a window.
-	calm, onDetour bool
-	// pagedElsewhere says that it would match but for other events' pages.
-	pagedElsewhere bool
-	witnesses      alert.Witnesses
-	breaks         alert.Breaks
+// ruling is the work of one look on one rule.
+type ruling struct {
+	*looking
+	rule    alert.Rule
+	tracked uint32
+	notes   inventory.Annotator
+	// claimants are the alerts that speak for the rule, and events those that may matter to it.
+	claimants []*alert.Alert
+	events    map[uint64]*api.Event
+	tolls     map[uint64]*toll
+	// Paths that were cut off before from are no news, and traces before fresh confirm nothing.
+	from, fresh route.Time
 }
 
-func (l *looking) harm(rule alert.Rule, e *api.Event, x alert.Extent) (harm, error) {
-	pages, settled := l.state.PagesBeside(e, rule.Name), l.state.AnsweredUntil(e, rule.Name, l.now)
-	q := about(e, harmToPaths, rule.Name)
-	q.told = fmt.Sprint(pages, settled)
-	return remember(l, q, describeEvery, func() (h harm, err error) {
-		sample, paths, err := l.Sample(l.ctx, e, rule.Filter())
-		if err != nil {
-			return h, err
-		}
-		var weights *catalog.Weights
-		l.Peek(func(c *catalog.State) { weights = c.Weights() })
-		measure := func(s digest.Sample) alert.Extent {
-			x.Unreachable, x.UnreachableWeight = s.Impact(x.Paths).GetUnreachable(), x.Weight*s.UnreachableShare(x.Paths, weights.Of)
-			return x
-		}
-		if e.GetClosedAt() == nil {
-			l.Summons.Call(fmt.Sprint("rule ", rule.Name, " event ", e.GetId()), pick(paths, sample.WantsTrace), recovery.LeastWitnesses)
-			most, healed := sample.AtMost()
-			healed = healed || impact.OneIn(e, host.SampleSize) > 1 // a few that have found a detour are in no sample
-			h.calm = rule.MinUnreachable > 0 && healed && !rule.Matches(measure(most))
-		}
-		h.breaks = l.breaksOf(sample, x.Paths)
-		if sample.AtWorst(); rule.MinUnreachable > 0 {
-			h.witnesses = witnessesOf(sample, paths, measure(sample).Unreachable)
-		}
-		paged, err := l.pagedBy(pages, e, rule, pick(paths, sample.IsCutOff))
-		if err != nil {
-			return h, err
-		}
-		due := len(pages) > 0 && rule.Matches(measure(sample.Counting(func(_ int, o digest.Outage) bool { return o.Outlasts(settled) })))
-		sample = sample.Counting(func(i int, o digest.Outage) bool { return o.Outlasts(settled) && !paged(paths[i], o) })
-		h.untold = measure(sample)
-		h.pagedElsewhere = due && !rule.Matches(h.untold)
-		h.onDetour = l.state.MayCover(e, l.now) && sample.DetourBroke() &&
-			rule.Pierces(measure(sample.Counting(func(_ int, o digest.Outage) bool { return o.OnDetour && o.Outlasts(o.From) })))
-		return h, nil
-	})
-}
-
-func pick(paths []*api.Path, wanted func(int) bool) (some []*api.Path) {
-	for i, p := range paths {
-		if wanted(i) {
-			some = append(some, p)
-		}
-	}
-	return some
-}
-
-// pagedBy returns a test of whether another event's alert has told of a path's outage. That alert holds while the path is cut off.
-func (l *looking) pagedBy(pages []alert.Page, e *api.Event, rule alert.Rule, paths []*api.Path) (func(*api.Path, digest.Outage) bool, error) {
-	type mention struct {
-		alert.Page
-		route *api.Route
-	}
-	mentions := map[host.Place][]mention{}
-	for _, page := range pages[max(len(pages)-impact.MostLaterRounds, 0):] {
-		req := &api.ListPathsRequest{EventId: page.Event, Round: page.Round, Filter: rule.Filter(), Routes: page.Overlaps}
-		err := l.EachAlsoIn(l.ctx, req, paths, func(p *api.Path) {
-			mentions[host.PlaceOf(p)] = append(mentions[host.PlaceOf(p)], mention{page, p.GetNewRoute()})
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return func(p *api.Path, o digest.Outage) bool {
-		return slices.ContainsFunc(mentions[host.PlaceOf(p)], func(m mention) bool {
-			goesOn := m.Event < e.GetId() && (o.Inherited || m.Overlaps && sameBreak(m.route, p.GetNewRoute()))
-			cameFirst := rule.MinUnreachable > 0 && m.From > o.Earliest && (o.To == 0 || m.Began < o.To)
-			return (goesOn || cameFirst) && (m.To == 0 || !o.Outlasts(m.To))
-		})
-	}, nil
-}
-
-// noteCalm says since when a rule has had too few paths cut off at every look.
-func (l *looking) noteCalm(rule alert.Rule, e *api.Event) {
-	// An answer is forgotten at the first look that does not ask for it.
-	l.sight(e).Calm[rule.Name], _ = remember(l, about(e, calmSince, rule.Name), math.MaxInt64, func() (route.Time, error) { return l.now, nil })
-}
-
-// breaksOf takes a private address for another router at each vantage point, unless the inventory lists it.
-func (d *Desk) breaksOf(sample digest.Sample, paths uint32) alert.Breaks {
-	breaks, inv := alert.Breaks{}, d.Annotator().Inventory
-	sample.EachBreak(paths, func(vp route.VP, after, lost route.Addr, refused bool, n float64) {
-		name := func(hop route.Addr) string {
-			switch {
-			case !hop.Answers():
-				return ""
-			case hop.Local() && !inv.Listed(hop):
-				return fmt.Sprint(hop, " at ", vp)
-			}
-			return hop.String()
-		}
-		breaks[alert.Break{After: name(after), Lost: name(lost), Refused: refused}] += n
-	})
-	return breaks
-}
-
-func (l *looking) noteOutage(rule alert.Rule, e *api.Event, h harm) (err error) {
-	s := l.sight(e)
-	if s.Witnesses == nil {
-		s.Witnesses, s.Breaks, s.Crossing = map[string]alert.Witnesses{}, alert.Breaks{}, map[string]uint32{}
-	}
-	if s.Witnesses[rule.Name] = h.witnesses; h.pagedElsewhere {
-		s.PagedElsewhere = append(s.PagedElsewhere, rule.Name)
-	}
-	beside := l.state.BreaksBeside(e.GetId())
-	for at, n := range h.breaks {
-		s.Breaks[at] = max(s.Breaks[at], n)
-		if hop, bad := route.ParseAddr(at.After); bad != nil || at.Refused || hop.Local() || !slices.Contains(beside, at.After) {
+// outages divides the paths that are cut off, for each rule on those.
+func (l *looking) outages() error {
+	for _, rule := range l.cfg.InForce() {
+		if rule.MinUnreachable == 0 {
 			continue
 		}
-		s.Crossing[at.After], err = remember(l, question{topic: pathsThroughHop, told: at.After}, recountEvery, func() (uint32, error) {
-			res, err := l.Host.CountPaths(l.ctx, &api.ListPathsRequest{Through: at.After})
-			return res.GetPaths(), err
-		})
-		if err != nil {
+		r := &ruling{looking: l, rule: rule, notes: l.Annotator(), claimants: l.state.Claimants(l.cfg.Config, rule.Name), events: map[uint64]*api.Event{}, tolls: map[uint64]*toll{}}
+		r.from, r.fresh = l.state.LastAllowed(l.since.Add(-newsFor), l.now)
+		r.fresh = max(r.fresh, l.now.Add(-recountEvery))
+		cuts, err := r.cuts()
+		if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // it may name a vantage point that has not come yet, or has gone
+			return err
+		}
+		if err := r.divide(cuts); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+// cuts returns the rule's paths that are cut off, with what their events add.
+func (r *ruling) cuts() (cuts outage.Cuts, err error) {
+	if r.tracked, err = r.reserve(r.rule); err != nil {
+		return nil, err
+	}
+	set, err := r.Host.CutOff(r.ctx, r.rule.Filter(), r.rule.Least(r.tracked)/sampleHits)
+	if err != nil && (connect.CodeOf(err) != connect.CodeInvalidArgument || !r.Host.Mixed()) { // events speak for the shards of older servers
+		return nil, err
+	}
+	if err := r.readEvents(); err != nil {
+		return nil, err
+	}
+	if len(set.Paths)+len(r.events) > 0 {
+		if r.tracked, err = r.looking.tracked(r.rule); err != nil {
+			return nil, err
+		}
+	}
+	byEvent, passed := map[uint64]outage.Cuts{}, map[uint64]uint32{}
+	for _, p := range set.Paths {
+		byEvent[p.Event] = append(byEvent[p.Event], r.cutOf(p))
+		if !slices.ContainsFunc(r.claimants, func(a *alert.Alert) bool { return a.Event == p.Event }) { // or it holds both events' alerts
+			passed[p.Earlier] += p.Paths
+		}
+	}
+	for _, e := range r.largestEvents(byEvent) {
+		byEvent[e.GetId()], err = r.withToll(e, byEvent[e.GetId()], passed[e.GetId()])
+		if err := r.setAside(e.GetId(), err); err != nil {
+			return nil, err
+		}
+	}
+	for _, id := range sortedKeys(byEvent) {
+		cuts = append(cuts, byEvent[id]...)
+	}
+	return cuts, r.noteLost(set.LostAt)
+}
+
+// cutOf judges a path by its own traces.
+func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
+	const earlySign = 5 * time.Minute
+	notes, e := r.notes, r.events[p.Event]
+	name := func(hop route.Addr) string {
+		switch {
+		case !hop.Answers():
+			return ""
+		case hop.Local() && !notes.Inventory.Listed(hop):
+			return fmt.Sprint(hop, " at ", p.VP)
+		}
+		return hop.String()
+	}
+	c := outage.Cut{Path: p, At: name(p.After), Next: name(p.Beside), Each: p.Weight / float64(p.Paths)}
+	if e != nil && p.From < wire.Time(e.GetBeganAt()).Add(-earlySign) { // the event only found it so
+		c.Event, c.Earlier, e = p.Earlier, 0, r.events[p.Earlier]
+	}
+	if e.GetClosedAt() != nil && p.From > wire.Time(e.GetClosedAt()) { // only its place can tell whether the event has left it so
+		c.Event, c.Earlier, e = 0, c.Event, nil
+	}
+	if c.Began, c.Closed = wire.Time(e.GetBeganAt()), wire.Time(e.GetClosedAt()); e != nil {
+		c.Quiet = !notes.Concerns(r.rule, e.GetCause()) || r.excused(e) || p.From < r.from && e.GetClosedAt() != nil
+		c.Ripe = r.cfg.Ripe(e, r.now.Std()) && p.Traced > wire.Time(e.GetClosedAt())
+	} else {
+		cause := impact.CauseAt(notes.Territory, p.Break)
+		c.Quiet = !notes.Concerns(r.rule, cause) || r.excusedAlone(c, cause) || p.From < r.from
+		c.Ripe = r.now.Sub(p.From) >= r.cfg.Waits()+eventAwaited && (p.Event != 0 || !r.Host.Mixed()) // an older server could not keep its alert
+	}
+	if c.Ripe && r.confirmed(c) {
+		c.Sure = float64(p.Paths)
+	}
+	return c
+}
+
+func (r *ruling) excused(e *api.Event) bool {
+	sight, t := r.sights[e.GetId()], r.tolls[e.GetId()]
+	return r.state.ExcusesOutage(cmp.Or(sight, &alert.Sight{Event: e}), r.now) && (t == nil || !t.onDetour)
+}
+
+func (r *ruling) excusedAlone(c outage.Cut, cause *api.Cause) bool {
+	if !slices.ContainsFunc(r.state.Windows, func(w *alert.Window) bool { return w.AllowsOutages(r.now) }) {
+		return false
+	}
+	t := r.notes.Territory
+	site := alert.Site{Places: append(t.PlacesOf(cause), t.NetworksOf(cause)...), VantagePoints: []string{string(c.VP)}, Scopes: r.scopes(t.Inventory)}
+	site.Places = append(site.Places, alert.Place{Addr: c.Dest, AS: uint32(c.Origin)})
+	return r.state.ExcusesCut(site, c.From, r.now)
+}
+
+func (r *ruling) matches(cuts outage.Cuts, size outage.Size) bool {
+	x := alert.Extent{Tracked: r.tracked, Unreachable: size.Paths, UnreachableWeight: size.Weight}
+	if r.rule.MinPaths > 0 {
+		for _, id := range cuts.Events() {
+			x.Paths += r.events[id].GetTally().GetReported()
+		}
+	}
+	x.Paths = max(x.Paths, size.Paths)
+	return r.rule.Matches(x)
+}
+
+// divide adds the rule's outages to the look, and asks for the traces that it needs.
+func (r *ruling) divide(cuts outage.Cuts) error {
+	var claims []*outage.Claim
+	var followed []uint64
+	for _, a := range r.claimants {
+		claims, followed = append(claims, a.Claim), append(followed, cmp.Or(r.look.Merged[a.Event], a.Event))
+	}
+	dead := func(hop string) bool { return r.passesNothing(cuts, hop) }
+	whole := r.rule.Prefix != "" || r.rule.AS != 0 || len(r.rule.Labels) > 0
+	d := outage.Rule{Matches: r.matches, Whole: whole, Dead: dead}.Divide(cuts, claims, followed, r.now)
+	for i, a := range r.claimants {
+		o := r.outageOf(d.Told[i])
+		o.Alert, o.Holds = a.ID, r.matches(o.Cuts, o.Cuts.Most()) || r.rule.MinPaths > 0 && r.holdsByCount(o.Cuts)
+		if err := r.noteEnd(o, a); err != nil {
+			return err
+		}
+		if again := a.Postings[r.rule.Name].Tally.Relapse(o.Threshold); again > 0 && o.Cuts.Most().Paths >= again {
+			d.Doubtful = append(d.Doubtful, o.Cuts)
+		}
+		if r.retrace(fmt.Sprint("alert ", a.ID, " ", r.rule.Name), o.Cuts); a.Event == 0 && o.Holds {
+			o.Description = r.describeCuts(o.Cuts)
+		}
+		if err := r.noteEvent(o, a.Event == 0); err != nil {
+			return err
+		}
+	}
+	for _, cuts := range d.New {
+		o := r.outageOf(cuts)
+		if err := r.noteEvent(o, true); err != nil {
+			return err
+		}
+		if o.Holds = true; o.Event == 0 {
+			o.Description = r.describeCuts(cuts)
+		}
+	}
+	r.confirm(d.Doubtful)
+	return nil
+}
+
+// holdsByCount is for a rule that also asks for moved paths, since the event that had them may be long gone.
+func (r *ruling) holdsByCount(cuts outage.Cuts) bool {
+	most := cuts.Most()
+	return r.rule.Matches(alert.Extent{Tracked: r.tracked, Paths: r.rule.MinPaths, Unreachable: most.Paths, UnreachableWeight: most.Weight})
+}
+
+func (r *ruling) outageOf(cuts outage.Cuts) *alert.Outage {
+	counted := r.rule
+	counted.MinPaths = 0
+	o := &alert.Outage{Rule: r.rule.Name, Cuts: cuts, Event: cuts.Event(), Threshold: counted.Least(r.tracked), Witnesses: witnessesOf(cuts)}
+	for vp := range byVantagePoint(cuts) {
+		o.Shards = append(o.Shards, r.Host.ShardOf(vp))
+	}
+	r.look.Outages = append(r.look.Outages, o)
+	return o
+}
+
+// noteEvent has an outage's event described, if it is wanted. One that is no longer kept is none.
+func (r *ruling) noteEvent(o *alert.Outage, wanted bool) error {
+	if !wanted || o.Event == 0 {
+		return nil
+	}
+	res, err := r.Host.GetEvent(r.ctx, &api.GetEventRequest{Id: o.Event})
+	if err == nil {
+		o.Event = res.GetEvent().GetId()
+		r.sight(res.GetEvent())
+		r.outageRules[o.Event] = append(r.outageRules[o.Event], o.Rule)
+	} else if connect.CodeOf(err) == connect.CodeNotFound {
+		o.Event = 0
+	}
+	return r.setAside(o.Event, err)
+}
+
+// passesNothing reports whether nine in ten of the paths through a hop vanish after it. They are then one outage, whatever links they were bound for.
+func (r *ruling) passesNothing(cuts outage.Cuts, hop string) bool {
+	dead, _ := remember(r.looking, question{topic: deadHop, rule: r.rule.Name, told: hop}, host.Tick, func() (bool, error) {
+		crossing, err := remember(r.looking, question{topic: pathsThroughHop, told: hop}, recountEvery, func() (uint32, error) {
+			res, err := r.Host.CountPaths(r.ctx, &api.ListPathsRequest{Through: hop})
+			return res.GetPaths(), err
+		})
+		there := slices.DeleteFunc(slices.Clone(cuts), func(c outage.Cut) bool { return c.At != hop || c.Refused })
+		return err == nil && crossing > 0 && 10*uint64(there.Most().Paths) >= 9*uint64(crossing), nil // in doubt they page
+	})
+	return dead
+}
+
+// confirm has as many paths traced as it takes to tell whether some outages match. Those may share paths.
+func (r *ruling) confirm(doubtful []outage.Cuts) {
+	wanted := map[host.Place]*api.Path{}
+	for _, cuts := range doubtful {
+		paths := pathsOf(slices.DeleteFunc(slices.Clone(cuts), func(c outage.Cut) bool {
+			return c.Paths == 0 || c.Sure > 0 || r.confirmed(c) || r.now.Sub(c.Traced) < cutoff.LeastSpell
+		}), 2*outage.EnoughSure)
+		for _, id := range cuts.Events() {
+			if t := r.tolls[id]; t != nil && r.events[id].GetClosedAt() == nil {
+				paths = append(paths, t.draw.next(t.inferred, r.now)...)
+			}
+		}
+		for _, p := range paths {
+			wanted[host.PlaceOf(p)] = p
+		}
+	}
+	r.Summons.Call("rule "+r.rule.Name, slices.Collect(maps.Values(wanted)), summons.Most)
+}
+
+// confirmed reports whether a second trace has lately found a path cut off, and since its event's end, if it has had one.
+func (r *ruling) confirmed(c outage.Cut) bool {
+	return c.Confirmed() && c.Traced >= r.fresh && c.Traced > wire.Time(r.events[c.Event].GetClosedAt())
+}
+
+// retrace looks for the repair of the paths that no open event looks after, less often as their outage ages.
+func (r *ruling) retrace(asker string, cuts outage.Cuts) {
+	const often = 35 * time.Second
+	due := slices.DeleteFunc(slices.Clone(cuts), func(c outage.Cut) bool {
+		e, t := r.events[c.Event], r.tolls[c.Event]
+		if e != nil && e.GetClosedAt() == nil && (t == nil || !t.outdated) || c.Paths == 0 {
+			return true
+		}
+		return c.Traced > wire.Time(e.GetClosedAt()) && r.now.Sub(c.Traced) < min(max(r.now.Sub(c.From)/10, often), recountEvery)
+	})
+	slices.SortStableFunc(due, func(a, b outage.Cut) int { return cmp.Compare(a.Traced, b.Traced) })
+	var paths []*api.Path
+	for _, its := range byVantagePoint(due) {
+		paths = append(paths, pathsOf(its, summons.Most)...)
+	}
+	r.Summons.Call(asker, paths, summons.Most)
+}
+
+func pathsOf(cuts outage.Cuts, most int) (paths []*api.Path) {
+	for _, c := range cuts[:min(len(cuts), most)] {
+		paths = append(paths, &api.Path{VantagePoint: string(c.VP), Destination: c.Dest.String()})
+	}
+	return paths
+}
+
+func byVantagePoint(cuts outage.Cuts) map[route.VP]outage.Cuts {
+	all := map[route.VP]outage.Cuts{}
+	for _, c := range cuts {
+		if c.Paths > 0 {
+			all[c.VP] = append(all[c.VP], c)
+		}
+	}
+	return all
+}
+
+func sortedKeys[V any](m map[uint64]V) []uint64 { return slices.Sorted(maps.Keys(m)) }

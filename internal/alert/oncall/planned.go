@@ -26,7 +26,7 @@ func (l *looking) situate(s *alert.Sight, inv inventory.Table, vantagePoints int
 	}
 	var m maintenance.Movement
 	if e.GetTally().GetReported() > 0 && l.state.NeedsShifts(s) {
-		m, err = remember(l, asItMatches(s, shiftsOfPaths), lifeOf(e), func() (maintenance.Movement, error) {
+		m, err = remember(l, l.asItMatches(s, shiftsOfPaths), lifeOf(e), func() (maintenance.Movement, error) {
 			sample, paths, err := l.SampleOf(l.ctx, e, nil, shiftsRead, true)
 			return maintenance.MovementOf(sample, paths), err
 		})

@@ -1,6 +1,7 @@
 package oncall
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -15,9 +16,11 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/alert/host/hosttest"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/watched"
@@ -47,10 +50,15 @@ type stage struct {
 	first      *api.Event
 	firstPaths []*api.Path
 	// Each vantage point has a shard to itself. Reading a silent one fails, unless it is omitted.
-	silent    []int
-	upgrading bool
-	lapses    map[route.VP][]watched.Lapse
-	probing   []*api.VantagePoint
+	silent           []int
+	upgrading, mixed bool
+	// loose paths are in no event. backBetween says that the old routes of a later event were traced after the earlier.
+	loose       []*api.Path
+	backBetween bool
+	// truth is set if the traces that are asked for are made.
+	truth   map[*api.Path]*api.Route
+	lapses  map[route.VP][]watched.Lapse
+	probing []*api.VantagePoint
 	// committing puts entries in an order, as a log does.
 	committing sync.Mutex
 }
@@ -62,8 +70,6 @@ func (*scene) ShardOf(vp route.VP) int { return slices.Index(vantagePoints, vp) 
 func (s *scene) Silent(context.Context) []int { return s.silent }
 
 func (s *scene) Upgrading() bool { return s.upgrading }
-
-func (s *scene) Mixed() bool { return s.upgrading }
 
 func (s *scene) Probing(context.Context) (vps []*api.VantagePoint, _ error) {
 	for _, vp := range s.probing {
@@ -118,7 +124,9 @@ func (s *scene) mend(paths []*api.Path) {
 func (s *scene) run(d time.Duration) {
 	s.t.Helper()
 	for end := s.now.Add(d); s.now < end; {
-		s.now = s.now.Add(time.Second)
+		if s.now = s.now.Add(time.Second); s.truth != nil {
+			s.serve()
+		}
 		if err := s.watcher.step(s.t.Context()); err != nil {
 			s.t.Fatal(err)
 		}
@@ -233,4 +241,105 @@ func (s *scene) ListCutShort(ctx context.Context, req *api.ListPathsRequest) (*a
 	res, err := s.ListPaths(ctx, req)
 	res.Paths = slices.DeleteFunc(res.Paths, func(p *api.Path) bool { return !wire.Broken(p.GetNewRoute()) || p.GetNewRoute().GetPredicted() })
 	return res, err
+}
+
+func (s *scene) Mixed() bool { return s.mixed }
+
+// CutOff goes by each path's old, new and present routes, and its trail.
+func (s *scene) CutOff(_ context.Context, f *api.PathFilter, _ uint32) (set cutoff.Set, _ error) {
+	type history struct {
+		traces []cutoff.Trace
+		events []*api.Event
+	}
+	all, order := map[digest.Name]*history{}, []digest.Name{}
+	add := func(h *history, r *api.Route) {
+		if r != nil && !r.GetPredicted() {
+			h.traces = append(h.traces, cutoff.Trace{Route: host.HopsOf(r), At: wire.Time(r.GetMeasuredAt())})
+		}
+	}
+	for i, paths := range [][]*api.Path{s.firstPaths, s.earlierPaths, s.paths, s.loose} {
+		e := []*api.Event{s.first, s.earlier, s.event, nil}[i]
+		for _, p := range paths {
+			dest, _ := route.ParseAddr(p.GetDestination())
+			name := digest.Name{VP: route.VP(p.GetVantagePoint()), Dest: dest}
+			if slices.Contains(s.omitted, s.ShardOf(name.VP)) || cmp.Or(f.GetVantagePoint(), p.GetVantagePoint()) != p.GetVantagePoint() {
+				continue
+			}
+			h := all[name]
+			if h == nil {
+				h, order = &history{}, append(order, name)
+				add(h, p.GetOldRoute())
+			} else if p.GetOldRoute().GetStop() == api.Stop_STOP_REACHED && wire.Time(p.GetOldRoute().GetMeasuredAt()) > h.traces[0].At && s.backBetween {
+				add(h, p.GetOldRoute())
+			}
+			add(h, p.GetNewRoute())
+			if add(h, p.GetRoute()); p.GetRoute() == p.GetOldRoute() {
+				h.traces = h.traces[:1]
+			}
+			h.events, all[name] = append(h.events, e), h
+		}
+	}
+	for _, t := range s.trails {
+		if h := all[digest.Name{VP: t.VP, Dest: t.Dest}]; h != nil && len(t.Removals) > 0 {
+			h.traces = nil
+		} else if h != nil {
+			for _, stay := range t.Stays {
+				for _, at := range stay.Times {
+					h.traces = append(h.traces, cutoff.Trace{Route: stay.Route, At: at})
+				}
+			}
+		}
+	}
+	for _, name := range order {
+		h := all[name]
+		slices.SortStableFunc(h.traces, func(a, b cutoff.Trace) int { return cmp.Compare(a.At, b.At) })
+		spells := cutoff.Spells(h.traces)
+		if len(spells) == 0 || spells[len(spells)-1].To != 0 {
+			continue
+		}
+		p := cutoff.Path{VP: name.VP, Dest: name.Dest, Spell: spells[len(spells)-1], Paths: 1, Weight: 1}
+		for _, e := range h.events {
+			if e != nil && (e.GetClosedAt() == nil || p.From < wire.Time(e.GetClosedAt()) || p.Through <= wire.Time(e.GetBeganAt())) {
+				p.Event, p.Earlier = e.GetId(), cmp.Or(p.Earlier, p.Event)
+			}
+		}
+		set.Paths = append(set.Paths, p)
+	}
+	return set, nil
+}
+
+func (s *scene) edit(change func(*alert.State)) {
+	if _, err := s.watcher.ChangeAlerts(s.t.Context(), func(_ route.Time, state *alert.State) error {
+		change(state)
+		return nil
+	}); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// summoned takes up to so many of the paths that wait for a trace.
+func (s *scene) summoned(most int) (paths []*api.Path) {
+	for len(paths) < most {
+		dests, _ := s.watcher.Summons.Next("ams", most-len(paths))
+		if len(dests) == 0 {
+			break
+		}
+		all := slices.Concat(s.paths, s.loose)
+		for _, dest := range dests {
+			paths = append(paths, all[slices.IndexFunc(all, func(p *api.Path) bool { return p.GetDestination() == dest })])
+		}
+	}
+	return paths
+}
+
+// serve traces a few of those on their true routes, or else on those that they have.
+func (s *scene) serve() {
+	for _, p := range s.summoned(4) {
+		p.Route, p.Current = proto.CloneOf(cmp.Or(s.truth[p], p.GetRoute())), new(true)
+		p.Route.MeasuredAt = wire.Stamp(s.now)
+	}
+}
+
+func (*scene) Spells(context.Context, *api.PathFilter, route.Time, route.Time) ([]cutoff.Path, error) {
+	return nil, nil
 }

@@ -72,19 +72,19 @@ func secondHole(t *testing.T, router int, rules ...alert.Rule) *scene {
 
 func TestAnOutageThatSpreadsAtOneRouterPagesOnceAndEndsWithItsLastPart(t *testing.T) {
 	s := secondHole(t, 2, cut)
-	if summary := s.expect("opened updated")[1].GetSummary(); !strings.Contains(summary, "Event 2: 10 paths unreachable") {
+	if summary := s.expect("opened updated")[1].GetSummary(); !strings.Contains(summary, "20 measured. Also part of this outage: event 2") {
 		t.Errorf("the update says: %s", summary)
 	}
 	s.mend(s.earlierPaths)
 	s.earlier.Status, s.earlier.ClosedAt = undone, wire.Stamp(s.now)
 	s.run(2 * alert.DefaultHold)
-	if summary := s.expect("opened updated updated")[2].GetSummary(); !strings.HasPrefix(summary, "Event 2: 10 paths unreachable") {
+	if summary := s.state().Alerts[0].Message().GetSummary(); !strings.Contains(summary, "has left 10 paths unreachable") {
 		t.Errorf("once the first is mended, the alert says: %s", summary)
 	}
 	s.mend(s.paths)
 	s.end(undone)
 	s.run(2 * alert.DefaultHold)
-	s.expect("opened updated updated closed")
+	s.expect("opened updated closed")
 	if listed := s.state().List(s.now).GetAlerts(); len(listed) != 1 {
 		t.Errorf("%d alerts are listed", len(listed))
 	}
@@ -154,7 +154,7 @@ func TestACustomerWhoIsCutOffAgainPagesWhileTheRestOfTheOutageGoesOn(t *testing.
 	s.expect("opened updated updated closed opened updated")
 	s.mend(s.paths)
 	s.end(undone)
-	s.run(2 * alert.DefaultHold)
+	s.run(10 * time.Minute) // the hold has grown with the lull
 	s.expect("opened updated updated closed opened updated closed")
 }
 

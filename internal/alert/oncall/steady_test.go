@@ -15,10 +15,10 @@ func TestRenamingARuleIsNoAllClear(t *testing.T) {
 	s.run(5 * time.Minute)
 	s.watcher.setup.Load().Rules[0].Name = "renamed"
 	s.run(time.Minute)
-	s.expect("opened")
+	s.expect("opened updated")
 	s.mend(s.paths)
 	s.run(time.Minute)
-	s.expect("opened closed")
+	s.expect("opened updated closed")
 }
 
 func TestPathsThatARepairLeftCutOffDoNotPageAsMoved(t *testing.T) {

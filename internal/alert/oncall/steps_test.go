@@ -16,7 +16,7 @@ var fifteen = alert.Rule{Name: "large", MinUnreachable: 15}
 
 func TestAnOutageThatSpreadsInStepsTooSmallForARulePages(t *testing.T) {
 	summary := secondHole(t, 2, fifteen).expect("opened")[0].GetSummary()
-	if !strings.Contains(summary, "Event 1: 10 paths unreachable") || !strings.Contains(summary, "Event 2: 10 paths unreachable") {
+	if !strings.Contains(summary, "Event 1: 10 paths unreachable") || !strings.Contains(summary, "20 measured. Also part of this outage: event 2") {
 		t.Errorf("it says: %s", summary)
 	}
 }

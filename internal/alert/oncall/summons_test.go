@@ -1,31 +1,22 @@
 package oncall
 
 import (
-	"slices"
 	"testing"
 
-	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/recovery"
 )
 
-// undoUnseen has an event cut off paths that nobody traces, and end. That leaves their old routes current.
+// undoUnseen has an event cut off paths that nobody traces, and five that are traced back at its end. That leaves their old routes current.
 func (s *scene) undoUnseen(paths int) {
 	s.refuse("ams", paths)
 	for _, p := range s.paths {
 		p.NewRoute.Predicted, p.Route = true, p.GetOldRoute()
 	}
+	s.refuse("fra", 5)
 	s.run(alert.DefaultWait)
+	s.mend(s.paths[paths:])
 	s.end(undone)
-}
-
-// summoned takes up to so many of the paths that wait for a trace.
-func (s *scene) summoned(most int) (paths []*api.Path) {
-	dests, _ := s.watcher.Summons.Next("ams", most)
-	for _, dest := range dests {
-		paths = append(paths, s.paths[slices.IndexFunc(s.paths, func(p *api.Path) bool { return p.GetDestination() == dest })])
-	}
-	return paths
 }
 
 func TestACurrentRouteFromBeforeAnOutageShowsNoReturn(t *testing.T) {

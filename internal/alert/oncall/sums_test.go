@@ -100,7 +100,7 @@ func TestASumOutlivesTheStepWhoseAlertCarriesIt(t *testing.T) {
 		}
 	}
 	m := s.state().Message(s.state().Alerts[0])
-	if !strings.Contains(m.GetSummary(), "Event 3: 10 paths unreachable") || !strings.Contains(m.GetDetails(), "still unreachable for: each") {
+	if !strings.Contains(m.GetSummary(), "has left 20 paths unreachable") || !strings.Contains(m.GetDetails(), "still unreachable for: each") {
 		t.Errorf("the alert says: %s\n%s", m.GetSummary(), m.GetDetails())
 	}
 	s.undo(2, 0)

@@ -15,9 +15,6 @@ const rollCallEvery = 5 * time.Second
 
 // callRoll finds which vantage points are heard. No prober can be while the servers are down, so each lapse starts the count again.
 func (w *watcher) callRoll(l *looking) (alert.RollCall, error) {
-	if l.look.Upgrading {
-		return nil, nil
-	}
 	vps, err := remember(l, question{topic: callsOfProbers}, rollCallEvery, func() ([]*api.VantagePoint, error) { return l.Host.Probing(l.ctx) })
 	if err != nil {
 		return nil, err

@@ -74,7 +74,6 @@ func TestASilentSiteDoesNotPage(t *testing.T) {
 			s.run(30 * time.Second)
 			s.probing[0].Online = true
 		},
-		"in a mixed cluster": func(s *scene) { s.upgrading = true },
 		"in its window": func(s *scene) {
 			if err := s.plan(&api.Window{VantagePoints: []string{"ams"}, AllowUnreachable: true}); err != nil {
 				s.t.Fatal(err)

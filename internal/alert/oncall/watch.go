@@ -63,11 +63,8 @@ type question struct {
 	topic  topic
 	// vantagePoints is their number, when their names are asked for.
 	vantagePoints uint32
-	cutOff        bool
-	// earlier is another event that it is compared with, when it has cut off so many paths.
-	earlier uint64
-	paths   uint32
-	// told sums up what alerts and windows have made of its outages.
+	ripe          bool
+	// told is whatever else it is about.
 	told string
 }
 
@@ -78,18 +75,17 @@ const (
 	// trackedInReserve is counted all the time, for when shards fall silent. trackedPaths is counted afresh for an event.
 	trackedInReserve
 	weightOfPaths
-	harmToPaths
+	tollOfRound
+	drawOfRound
 	shiftsOfPaths
 	scopeOfHops
 	namesOfVantagePoints
 	description
 	lostPathsAway
 	leftCutOff
-	beyondEarlierEvent
-	eventsOfWindow
-	calmSince
+	eventOfClaim
+	deadHop
 	pathsThroughHop
-	anyCutShort
 	callsOfProbers
 	lapsesOfProbers
 )
@@ -111,6 +107,8 @@ type looking struct {
 	look           *alert.Look
 	sights         map[uint64]*alert.Sight
 	followedEvents map[uint64]*api.Event
+	// outageRules are, by event, those under which it has an outage to be told of.
+	outageRules map[uint64][]string
 	// unread are the events that could not be read, with why.
 	unread map[uint64]error
 }
@@ -144,17 +142,24 @@ func (w *watcher) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if cfg := w.config(); state.Inherits(cfg) {
+		_, err := w.ChangeAlerts(ctx, func(now route.Time, s *alert.State) error {
+			s.Inherit(cfg, now)
+			return nil
+		})
+		return err
+	}
 	w.heed(silent)
-	look := &alert.Look{At: now, Merged: map[uint64]uint64{}, Silent: silent, Tracked: map[string]uint32{}, Upgrading: w.Host.Upgrading(), Mixed: w.Host.Mixed()}
+	look := &alert.Look{At: now, Merged: map[uint64]uint64{}, Silent: silent, Tracked: map[string]uint32{}, Mixed: w.Host.Mixed()}
 	w.noteLapses(look)
 	l := &looking{
 		Desk: w.reading, known: w.asked, asked: map[question]answer{}, ctx: ctx, cfg: w.setup.Load(), state: state,
-		now: now, since: state.SinceWhole(now), look: look, sights: map[uint64]*alert.Sight{}, unread: map[uint64]error{},
+		now: now, since: state.SinceWhole(now), look: look, sights: map[uint64]*alert.Sight{}, unread: map[uint64]error{}, outageRules: map[uint64][]string{},
 	}
 	if w.asked = l.asked; len(silent) > 0 {
 		l.since = state.Since(now)
 	}
-	for _, part := range []func() error{l.readFollowed, l.matching, l.followed, l.planned, l.outlasting, l.describe} {
+	for _, part := range []func() error{l.readFollowed, l.followed, l.planned, l.outages, l.matching, l.describe} {
 		if err := part(); err != nil {
 			return err
 		}
@@ -202,19 +207,18 @@ func remember[T any](l *looking, q question, life time.Duration, ask func() (T, 
 	return a.value.(T), nil
 }
 
-func (l *looking) forget(q question) {
-	q.setup = l.cfg
-	delete(l.asked, q)
-}
-
 func about(e *api.Event, t topic, rule string) question {
 	return question{topic: t, rule: rule, event: e.GetId(), round: e.GetRound(), closed: e.GetClosedAt() != nil}
 }
 
 // asItMatches is a question that is asked anew when the rules that match change, lest a notice rest on what was known before.
-func asItMatches(s *alert.Sight, t topic) question {
-	q := about(s.Event, t, strings.Join(s.Rules, "\n"))
-	q.cutOff = s.CutOff > 0
+func (l *looking) asItMatches(s *alert.Sight, t topic) question {
+	q := about(s.Event, t, strings.Join(slices.Concat(s.Rules, l.outageRules[s.Event.GetId()]), "\n"))
+	for _, o := range l.look.Outages {
+		if o.Alert != 0 && o.Holds && (o.Event == q.event || o.Alert == q.event) {
+			q.told += o.Rule
+		}
+	}
 	return q
 }
 
@@ -227,14 +231,17 @@ func lifeOf(e *api.Event) time.Duration {
 
 func (l *looking) sight(e *api.Event) *alert.Sight {
 	if l.sights[e.GetId()] == nil {
-		l.sights[e.GetId()] = &alert.Sight{Event: e, Calm: map[string]route.Time{}, Steps: map[string][]uint64{}, Holding: map[string]uint32{}}
+		l.sights[e.GetId()] = &alert.Sight{Event: e}
 	}
 	return l.sights[e.GetId()]
 }
 
-// matching finds the events that each rule matches.
+// matching finds the events that each rule on moved paths matches.
 func (l *looking) matching() error {
 	for _, rule := range l.cfg.InForce() {
+		if rule.MinUnreachable > 0 {
+			continue
+		}
 		// A rule may name a vantage point that has not come yet, or has gone.
 		if err := l.match(rule); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 			return err
@@ -244,53 +251,32 @@ func (l *looking) matching() error {
 }
 
 func (l *looking) match(rule alert.Rule) error {
-	tracked, err := l.count(rule, trackedInReserve)
-	if err != nil {
+	if _, err := l.reserve(rule); err != nil {
 		return err
-	} else if tracked > 0 {
-		l.look.Tracked[rule.Name] = tracked
 	}
-	events, err := l.AllEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.since), Filter: rule.Filter(), MinPaths: min(rule.Least(0), rule.LeastStep(tracked))})
+	events, err := l.AllEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.since), Filter: rule.Filter(), MinPaths: rule.Least(0)})
 	if err != nil {
 		return err
 	}
 	whose := l.Annotator().Territory
-	var small []*api.Event
 	for _, e := range events {
 		if !l.cfg.Ripe(e, l.now.Std()) || !whose.Concerns(rule, e.GetCause()) {
 			continue
 		}
-		x, err := l.extent(rule, e)
-		if err == nil && rule.Matches(x) {
-			err = l.matched(rule, e, x, rule.Pierces(x))
-		}
-		if s := l.sights[e.GetId()]; err == nil && (!rule.Matches(x) || s != nil && s.Calm[rule.Name] != 0) {
-			small = append(small, e)
-		}
-		if err := l.setAside(e.GetId(), err); err != nil {
+		if err := l.setAside(e.GetId(), l.weigh(rule, e)); err != nil {
 			return err
 		}
 	}
-	return l.sumSteps(rule, small, tracked)
+	return nil
 }
 
-// matched adds a rule to an event's sight, unless another event's alert has told of its paths.
-func (l *looking) matched(rule alert.Rule, e *api.Event, x alert.Extent, pierces bool) error {
-	if told, err := l.toldAlready(rule, e, x); told || err != nil {
-		return err
+// reserve returns a count for a rule's percentage that may be a minute old, and keeps it for when shards fall silent.
+func (l *looking) reserve(rule alert.Rule) (uint32, error) {
+	tracked, err := l.count(rule, trackedInReserve)
+	if tracked > 0 {
+		l.look.Tracked[rule.Name] = tracked
 	}
-	s := l.sight(e)
-	if s.Rules = append(s.Rules, rule.Name); pierces {
-		s.Piercing = append(s.Piercing, rule.Name)
-	}
-	if x.OnDetour {
-		s.Outlasting = append(s.Outlasting, rule.Name)
-	}
-	again, err := l.relapsed(rule, e, x)
-	if again {
-		s.Relapsed = append(s.Relapsed, rule.Name)
-	}
-	return err
+	return tracked, err
 }
 
 // tracked returns how many paths a rule's percentage is of.
@@ -312,27 +298,34 @@ func (l *looking) count(rule alert.Rule, t topic) (uint32, error) {
 	})
 }
 
-// extent measures an event for a rule, but only as far as can matter.
-func (l *looking) extent(rule alert.Rule, e *api.Event) (x alert.Extent, err error) {
-	x.Paths = e.GetTally().GetReported()
+// weigh adds a rule to an event's sight if it matches, without the paths of an outage that another event's alert has told of.
+func (l *looking) weigh(rule alert.Rule, e *api.Event) (err error) {
+	x := alert.Extent{Paths: e.GetTally().GetReported()}
 	if x.Tracked, err = l.tracked(rule); err != nil || x.Paths < rule.Least(x.Tracked) {
-		return x, err
+		return err
 	}
-	x.Weight, err = l.weight(rule, e)
-	if err != nil || x.Weight < rule.MinWeight || rule.MinUnreachable == 0 && !l.state.MayCover(e, l.now) {
-		return x, err
+	if x.Weight, err = l.weight(rule, e); err != nil || !rule.Matches(x) {
+		return err
 	}
-	h, err := l.harm(rule, e, x)
-	if err != nil {
-		return x, err
+	var t toll
+	part := l.state.PartOf(e, rule.Name, l.look.Outages)
+	if part || l.state.MayCover(e, l.now) {
+		t, err = l.toll(rule, e, false)
 	}
-	if x.Unreachable, x.UnreachableWeight = h.untold.Unreachable, h.untold.UnreachableWeight; h.calm {
-		l.noteCalm(rule, e)
+	if x.Unreachable, x.UnreachableWeight = t.worst, float64(t.worst)*t.each; part {
+		x = alert.Extent{Tracked: x.Tracked, Paths: x.Paths - min(x.Paths, t.worst), Weight: max(x.Weight-x.UnreachableWeight, 0)}
 	}
-	if x.OnDetour = h.onDetour; len(h.witnesses.Paths) > 0 {
-		err = l.noteOutage(rule, e, h)
+	if err != nil || !rule.Matches(x) {
+		return err
 	}
-	return x, err
+	s := l.sight(e)
+	if s.Rules = append(s.Rules, rule.Name); rule.Pierces(x) {
+		s.Piercing = append(s.Piercing, rule.Name)
+	}
+	if t.onDetour {
+		s.OnDetour = append(s.OnDetour, rule.Name)
+	}
+	return nil
 }
 
 func (l *looking) weight(rule alert.Rule, e *api.Event) (float64, error) {
@@ -349,7 +342,7 @@ func (l *looking) weight(rule alert.Rule, e *api.Event) (float64, error) {
 func (l *looking) readFollowed() error {
 	l.followedEvents = map[uint64]*api.Event{}
 	for _, a := range l.state.Alerts {
-		if a.Closed != 0 || !a.HasEvent() {
+		if a.Closed != 0 || a.Event == 0 {
 			continue
 		}
 		res, err := l.Host.GetEvent(l.ctx, &api.GetEventRequest{Id: a.Event})
@@ -366,7 +359,7 @@ func (l *looking) readFollowed() error {
 	return nil
 }
 
-// followed adds those of them that no rule has matched.
+// followed brings them into sight.
 func (l *looking) followed() error {
 	for _, e := range l.followedEvents {
 		l.sight(e)
@@ -383,7 +376,7 @@ func (l *looking) vantagePoints(e *api.Event) ([]string, error) {
 // describe adds descriptions where an alert may need one.
 func (l *looking) describe() error {
 	for id, s := range l.sights {
-		rules := slices.Clone(s.Rules)
+		rules := slices.Concat(s.Rules, l.outageRules[id])
 		for _, a := range l.state.Alerts {
 			if a.Closed == 0 && (a.Event == id || l.look.Merged[a.Event] == id) {
 				rules = append(rules, l.cfg.Heirs(a.Rules)...)
@@ -402,9 +395,6 @@ func (l *looking) describe() error {
 // sumUp describes an event for the alert of some rules.
 func (l *looking) sumUp(s *alert.Sight, rules []string) error {
 	e := s.Event
-	if err := l.cutOff(s, rules); err != nil {
-		return err
-	}
 	names, err := l.vantagePoints(e)
 	if err != nil {
 		return err
@@ -421,7 +411,7 @@ func (l *looking) sumUp(s *alert.Sight, rules []string) error {
 			s.Shards = append(s.Shards, l.Host.ShardOf(route.VP(vp)))
 		}
 	}
-	d, err := remember(l, asItMatches(s, description), lifeOf(e), func() (*api.Description, error) {
+	d, err := remember(l, l.asItMatches(s, description), lifeOf(e), func() (*api.Description, error) {
 		return l.DescribeEvent(l.ctx, &api.DescribeEventRequest{Id: e.GetId()})
 	})
 	if err != nil {

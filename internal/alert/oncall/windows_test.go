@@ -117,6 +117,7 @@ func TestAnAllowedOutageThatSettlesAndOutlastsItsWindowPages(t *testing.T) {
 		if err := (&maintenance.Keeper{Book: s.watcher.Book, Summons: s.watcher.Summons, Config: s.watcher.config}).Step(t.Context()); err != nil {
 			t.Fatal(err)
 		}
+		s.truth = map[*api.Path]*api.Route{}
 		if s.run(time.Minute); mended {
 			s.expect("window_ended")
 			continue

@@ -56,6 +56,8 @@ func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 		return c, invalid("paths have states only in an event, or in the zones of a change")
 	case c.CutOff && (accounted || c.At != 0 || req.GetThrough() != ""):
 		return c, invalid("unreachable paths are listed for an event, or as they are now and with no hop")
+	case c.CutOff && a.HasOldPeers != nil && a.HasOldPeers():
+		return c, invalid("until every server is upgraded, unreachable paths are listed only for an event")
 	case len(req.GetOnly()) > largestPage:
 		return c, invalid("at most %d paths can be named, not %d", largestPage, len(req.GetOnly()))
 	}

@@ -20,8 +20,8 @@ import (
 
 const (
 	// A shard samples only if it has over fewCut paths to give, and always gives fewer than twice mostCut.
-	fewCut, mostCut = 256, 16_384
-	// foundLate is how long after a round's end a path that it left behind may first be traced.
+	fewCut, mostCut = 256, 8192
+	// foundLate is how long after an undo a path that it left behind may first be traced.
 	foundLate = 10 * time.Minute
 )
 
@@ -127,7 +127,7 @@ func (c *chooser) cutPath(cat *catalog.State, s *shard.State, vp *shard.VantageP
 		note(event.ID(spell.Event))
 	}
 	for _, r := range vp.Reports(d) {
-		during := r.Closed == 0 || spell.From <= r.Closed || spell.Through < r.Began && spell.From.Sub(r.Closed) < foundLate
+		during := r.Closed == 0 || spell.From <= r.Closed || spell.Through < r.Began && (r.Settled || spell.From.Sub(r.Closed) < foundLate)
 		if during && (spell.To == 0 || spell.To > r.Began) {
 			note(r.Event)
 		}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -49,6 +51,13 @@ func TestAPathThatNoEventHasIsCutOffUntilItIsTracedBack(t *testing.T) {
 	})
 }
 
+func TestAMixedClusterListsNoPathAsCutOffWithoutAnEvent(t *testing.T) {
+	s := query.New(newWorld(t).still())
+	s.HasOldPeers = func() bool { return true }
+	_, err := s.CountPaths(t.Context(), &api.ListPathsRequest{Unreachable: true})
+	want(t, "the answer", connect.CodeOf(err), connect.CodeInvalidArgument)
+}
+
 func TestAnImportThatWasOutOfDateIsNoOutage(t *testing.T) {
 	both(t, func(t *testing.T, w *world, s *query.Service) {
 		w.find(time.Second, 4, darkOn(4), shard.Correction)
@@ -66,4 +75,34 @@ func TestAPathThatIsCutOffNamesItsEvent(t *testing.T) {
 			t.Errorf("got %+v", paths)
 		}
 	})
+}
+
+func TestAReportCountsTheDarkMinutesOfAPathThatNoEventHad(t *testing.T) {
+	w := newWorld(t)
+	s := query.New(w.still())
+	w.watchWithout(time.Minute)
+	for _, r := range []route.Route{darkOn(4), darkOn(4), via(west, 4), darkOn(4), via(west, 4)} { // the last spell is never confirmed
+		w.find(0, 4, r, shard.NotSpreading)
+		w.watchWithout(time.Minute)
+	}
+	res := must(w.desk(s).GetSummary(t.Context(), &api.GetSummaryRequest{By: api.Grouping_GROUPING_LABEL}))
+	if rows := res.GetRows(); len(rows) != 1 || rows[0].GetName() != "customer=acme" || rows[0].GetDarkPathMinutes() != 2 || rows[0].GetEvents()+rows[0].GetFlaps() != 0 {
+		t.Errorf("got %v", rows)
+	}
+	want(t, "dark minutes of the whole Internet", must(w.desk(s).GetSummary(t.Context(), &api.GetSummaryRequest{})).GetAll().GetDarkMinutes(), 0)
+}
+
+func TestAReportCountsNoMinuteForBothAPathAndItsEvent(t *testing.T) {
+	w := newWorld(t)
+	s, e := query.New(w.still()), w.westFails()
+	old, _, trace, _ := w.retraced(s, e)
+	for range 3 {
+		trace(route.Route{Hops: old.Hops[:1], Stop: route.Dark})
+	}
+	dark := func(background bool) float64 {
+		return must(w.desk(s).GetSummary(t.Context(), &api.GetSummaryRequest{Background: background})).GetAll().GetDarkPathMinutes()
+	}
+	if with, alone := dark(true), dark(false); with != alone || alone == 0 {
+		t.Errorf("the event has %v, and with the paths' own spells there are %v", alone, with)
+	}
 }

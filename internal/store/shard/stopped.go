@@ -63,6 +63,7 @@ func (s *State) Spells(vp *VantagePoint, dests []routeset.Dest, since route.Time
 type Report struct {
 	Event         event.ID
 	Began, Closed route.Time
+	Settled       bool
 }
 
 // Reports returns the rounds in memory that report a path, by their beginnings.
@@ -70,7 +71,20 @@ func (v *VantagePoint) Reports(d routeset.Dest) (reports []Report) {
 	rounds := v.holdings.of(nil, d, func(l *EventLedger) bool { return l.ClosedAs != event.Merged && l.Account(v).State(d).Reported() })
 	slices.SortFunc(rounds, byBeginning)
 	for _, l := range rounds {
-		reports = append(reports, Report{l.ID, l.began, l.ClosedAt})
+		reports = append(reports, Report{l.ID, l.began, l.ClosedAt, l.ClosedAs == event.Settled})
 	}
 	return reports
+}
+
+// DismissedStop returns the change by which one of the Stopped paths broke off, if triage found no event for it and it is recent.
+func (v *VantagePoint) DismissedStop(d routeset.Dest) *Change {
+	if !v.courses.has(d) {
+		return nil
+	}
+	c := v.course(d)
+	i := c.lastChange(len(c) - 1)
+	if i == 0 || c[i].fate != NotSpreading || c[i-1].route.Stop.Broken() {
+		return nil
+	}
+	return &Change{Key: ChangeKey{v.Name, d, c[i].began}, Old: c[i-1].route, New: c[i].route}
 }

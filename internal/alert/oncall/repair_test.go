@@ -1,15 +1,14 @@
-//go:build knownissues
-
 package oncall
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"changewatch.dev/changewatch/api"
 )
 
-func TestALargeOutageThatIsWhollyMendedClosesSoonAfterItsHold(t *testing.T) {
+func TestALargeOutageThatIsWhollyMendedSaysHowFarItsChecksHaveCome(t *testing.T) {
 	s := newScene(t, cut)
 	home := s.way(homeWay...)
 	s.run(time.Second)
@@ -25,5 +24,10 @@ func TestALargeOutageThatIsWhollyMendedClosesSoonAfterItsHold(t *testing.T) {
 	s.run(time.Second)
 	s.trace(traced, homeWay)
 	s.run(pastHold)
-	s.expect("opened closed")
+	if summary := s.expect("opened updated")[1].GetSummary(); !strings.Contains(summary, "recovering: 200 of 250 paths checked, all back") {
+		t.Errorf("the update says: %s", summary)
+	}
+	s.trace(inferred, homeWay)
+	s.run(describeEvery)
+	s.expect("opened updated closed")
 }

@@ -1,0 +1,121 @@
+package impact
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/inventory"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/cutoff"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+)
+
+// withSpells adds to some rounds the times in which paths were cut off and none of them had those. Each counts as a round of no event.
+// A report on the whole Internet leaves them out as it does the background, since some hosts are always down.
+func (d *Assessor) withSpells(ctx context.Context, rounds []pastRound, req *api.GetSummaryRequest, span digest.Span, now route.Time) ([]pastRound, error) {
+	f := req.GetFilter()
+	if !req.GetBackground() && req.GetBy() != api.Grouping_GROUPING_LABEL && f.GetPrefix() == "" && f.GetAsn() == 0 && len(f.GetLabels()) == 0 {
+		return rounds, nil
+	}
+	spells, err := d.Host.Spells(ctx, f, span.Since, span.Until)
+	if connect.CodeOf(err) == connect.CodeInvalidArgument && d.Host.Mixed() {
+		return nil, host.Refuse(connect.CodeUnavailable, "a server of the last release holds some of those paths: ask again once it is upgraded")
+	} else if err != nil || len(spells) == 0 {
+		return rounds, err
+	}
+	told, err := d.toldBy(ctx, rounds, spells, now)
+	if err != nil {
+		return nil, err
+	}
+	unwatched, err := d.longLapses(ctx, []pastRound{{Round: &api.Round{BeganAt: wire.Stamp(span.Since)}}}, f.GetVantagePoint(), now)
+	notes, dir := d.Annotator(), d.directory()
+	for _, p := range spells {
+		for _, dark := range without(stretchOf(p, now), slices.Concat(told[placeOf(p)], unwatched[p.VP])) {
+			if dark.From > p.From && p.Traced.Sub(dark.From) < cutoff.LeastSpell || dark.To.Sub(dark.From) < cutoff.LeastSpell {
+				continue // it may only have awaited the trace that found it back
+			}
+			r := pastRound{Round: &api.Round{BeganAt: wire.Stamp(dark.From), ClosedAt: wire.Stamp(dark.To), Cause: CauseAt(notes.Territory, p.Break)}}
+			notes.Cause(r.Cause)
+			r.Locality, r.labels = notes.Locality(r.Cause), map[string]digest.Spell{}
+			r.all = digest.Spell{Phases: []digest.Phase{{Dark: p.Paths}}, Estimated: p.Paths > 1}
+			for key, value := range dir.Labels(p.Dest) {
+				if key != catalog.WeightLabel && (req.GetLabelKey() == "" || wire.LabelName(key) == wire.LabelName(req.GetLabelKey())) {
+					r.labels[key+"="+value] = r.all
+				}
+			}
+			rounds = append(rounds, r)
+		}
+	}
+	return rounds, err
+}
+
+func placeOf(p cutoff.Path) host.Place { return host.Place{VP: string(p.VP), Dest: p.Dest.String()} }
+
+func stretchOf(p cutoff.Path, now route.Time) digest.Stretch {
+	return digest.Stretch{From: p.From, To: cmp.Or(p.To, now)}
+}
+
+// toldBy returns the times in which the rounds that cut paths off had those of some spells.
+func (d *Assessor) toldBy(ctx context.Context, rounds []pastRound, spells []cutoff.Path, now route.Time) (map[host.Place][]digest.Stretch, error) {
+	told := map[host.Place][]digest.Stretch{}
+	rounds = slices.DeleteFunc(slices.Clone(rounds), func(r pastRound) bool {
+		return !slices.ContainsFunc(r.all.Phases, func(p digest.Phase) bool { return p.Dark > 0 })
+	})
+	slices.SortStableFunc(rounds, func(a, b pastRound) int { return cmp.Compare(b.GetPaths(), a.GetPaths()) })
+	for i, r := range rounds {
+		during := digest.Stretch{From: wire.Time(r.GetBeganAt()), To: cmp.Or(wire.Time(r.GetClosedAt()), now)}
+		var unsure []*api.Path
+		for _, p := range spells {
+			switch its := stretchOf(p, now); {
+			case its.To <= during.From || its.From >= during.To:
+			case p.Event == r.event.GetId():
+				told[placeOf(p)] = append(told[placeOf(p)], during)
+			case i < MostLaterRounds: // the largest are asked about the paths whose changes they were not given
+				unsure = append(unsure, &api.Path{VantagePoint: string(p.VP), Destination: p.Dest.String()})
+			}
+		}
+		err := d.EachAlsoIn(ctx, &api.ListPathsRequest{EventId: r.event.GetId(), Round: r.GetNumber()}, unsure, func(p *api.Path) {
+			told[host.PlaceOf(p)] = append(told[host.PlaceOf(p)], during)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return told, nil
+}
+
+// without returns the parts of a stretch that lie outside some others, which may go on.
+func without(s digest.Stretch, others []digest.Stretch) (parts []digest.Stretch) {
+	slices.SortFunc(others, func(a, b digest.Stretch) int { return cmp.Compare(a.From, b.From) })
+	for _, o := range others {
+		if end := min(o.From, s.To); end > s.From {
+			parts = append(parts, digest.Stretch{From: s.From, To: end})
+		}
+		s.From = max(s.From, cmp.Or(o.To, s.To))
+	}
+	if s.From < s.To {
+		parts = append(parts, s)
+	}
+	return parts
+}
+
+// CauseAt places a break. It is a guess, since a trace shows only how far it got.
+func CauseAt(t inventory.Territory, b cutoff.Break) *api.Cause {
+	end := func(hop route.Addr, routerOnly bool) *api.Suspect {
+		return &api.Suspect{Address: hop.String(), Asn: uint32(t.Origins.Of(hop)), RouterOnly: routerOnly}
+	}
+	switch {
+	case !b.After.Answers():
+		return nil
+	case b.Refused || b.Beside == b.After:
+		return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_ROUTER, Ends: []*api.Suspect{end(b.After, true)}}
+	}
+	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_LINK, Ends: []*api.Suspect{end(b.After, true), end(b.Beside, false)}}
+}

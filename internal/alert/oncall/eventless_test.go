@@ -1,0 +1,176 @@
+package oncall
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// vanish has some more paths traced once, and found dark after a router, with no event.
+func (s *scene) vanish(paths, router int) []*api.Path {
+	s.truth = map[*api.Path]*api.Route{}
+	for range paths {
+		home, dark := s.way(1, router, router+1, 99), s.way(1, router)
+		home.MeasuredAt, dark.Stop = wire.Stamp(s.now.Add(-time.Hour)), api.Stop_STOP_DARK
+		s.loose = append(s.loose, &api.Path{VantagePoint: "ams", Destination: fmt.Sprint("198.51.100.", len(s.loose)), OldRoute: home, NewRoute: dark, Route: dark})
+	}
+	return s.loose[len(s.loose)-paths:]
+}
+
+// repair has the next traces find some paths at home.
+func (s *scene) repair(paths []*api.Path) {
+	for _, p := range paths {
+		s.truth[p] = p.GetOldRoute()
+	}
+}
+
+// failOver loses all that the leader had only in memory.
+func (s *scene) failOver() {
+	d := New(s.watcher.Host, s.watcher.Peek, s.watcher.Log)
+	d.setup.Store(s.watcher.setup.Load())
+	s.now, s.watcher = s.now.Add(2*time.Second), &watcher{Desk: d}
+}
+
+var bank = alert.Rule{Name: "bank", Prefix: "198.51.100.0/24", MinUnreachable: 1}
+
+func TestOneConfirmedDarkPathPagesARuleThatAsksForOne(t *testing.T) {
+	s := newScene(t, bank)
+	dark := s.vanish(1, 2)
+	s.run(time.Minute)
+	if summary := s.expect("opened")[0].GetSummary(); summary != "Outage: 1 path unreachable, perhaps on the link between router 192.0.2.2 and 192.0.2.3; worst hit: 198.51.100.0" {
+		t.Errorf("it says: %s", summary)
+	}
+	s.skip(72 * time.Hour)
+	s.run(pastHold)
+	s.expect("opened")
+	s.repair(dark)
+	s.run(recountEvery + pastHold)
+	s.expect("opened closed")
+}
+
+func TestAPathThatOneTraceFoundDarkPagesNobody(t *testing.T) {
+	s := newScene(t, bank)
+	s.repair(s.vanish(20, 2))
+	s.run(time.Minute)
+	s.expect("")
+}
+
+func TestAnOutageWithNoEventPagesOnceUnderAFailoverEveryEightSeconds(t *testing.T) {
+	s := newScene(t, alert.Rule{Name: "cut", MinUnreachable: 10})
+	for range 20 {
+		s.vanish(3, 2)
+		s.run(6 * time.Second)
+		s.failOver()
+	}
+	s.repair(s.loose)
+	s.run(2 * pastHold)
+	s.expect("opened updated closed")
+}
+
+func TestAnOutagesAlertFollowsTheEventThatIsFoundForIt(t *testing.T) {
+	s := newScene(t, cut, alert.Rule{Name: "moved", MinPaths: 5})
+	s.vanish(10, 2)
+	s.run(time.Minute)
+	s.move("ams", 0, nil, nil)
+	s.paths, s.loose = s.loose, nil
+	s.run(time.Minute)
+	if notices := s.expect("opened updated"); notices[0].GetAlert().GetId() != notices[1].GetAlert().GetId() || !strings.HasPrefix(notices[1].GetSummary(), "Event 1: 10 paths") {
+		t.Errorf("the webhook is told %v", notices)
+	}
+	s.mend(s.paths)
+	s.end(undone)
+	s.run(pastHold)
+	s.expect("opened updated closed")
+}
+
+func TestScatteredDarkHostsAddUpOnlyUnderARuleThatNamesThem(t *testing.T) {
+	for prefix, want := range map[string]string{"": "", "198.51.100.0/24": "opened"} {
+		s := newScene(t, alert.Rule{Name: "cut", Prefix: prefix, MinUnreachable: 5})
+		for i := range 6 {
+			s.vanish(1, 10+2*i)
+		}
+		s.run(time.Minute)
+		s.expect(want)
+	}
+}
+
+func TestAHostThatHasGoneHidesNoLaterOutage(t *testing.T) {
+	s := newScene(t, bank)
+	s.vanish(1, 2)
+	s.run(time.Minute)
+	s.skip(time.Hour)
+	s.vanish(1, 6)
+	s.run(time.Minute)
+	s.expect("opened opened")
+}
+
+func TestAWindowExcusesAnOutageWithNoEventUntilItEnds(t *testing.T) {
+	s := newScene(t, bank)
+	if err := s.plan(&api.Window{Hops: []string{"192.0.2.3"}, AllowUnreachable: true}); err != nil {
+		t.Fatal(err)
+	}
+	s.vanish(3, 2)
+	s.run(5 * time.Minute)
+	s.expect("")
+	s.skip(time.Hour)
+	s.run(30 * time.Second)
+	s.expect("opened")
+}
+
+func TestAnOutageThatTheLastReleaseMissedPagesOnceTheUpgradeIsOver(t *testing.T) {
+	s := newScene(t, cut)
+	s.mixed = true
+	s.vanish(60, 2)
+	s.run(time.Minute)
+	s.expect("")
+	s.mixed = false
+	s.run(time.Minute)
+	s.expect("opened")
+}
+
+func TestAnOutageThatTheLastReleaseToldOfDoesNotPageAgain(t *testing.T) {
+	s := secondHole(t, 2, cut)
+	for range 3 { // it drops what it does not know each time that it leads
+		s.edit(func(state *alert.State) {
+			a, part := state.Alerts[0], &alert.Alert{ID: 2, Event: 2, Round: 1, Rules: []string{cut.Name}, Opened: s.now}
+			p := a.Postings[cut.Name]
+			a.Claim, a.Parts, p.Tally = nil, nil, nil
+			a.Postings[cut.Name], part.Spread, state.Alerts = p, &alert.Spread{From: 1}, append(state.Alerts, part)
+		})
+		s.failOver()
+		s.run(time.Minute)
+	}
+	s.mend(s.earlierPaths)
+	s.earlier.Status, s.earlier.ClosedAt = undone, wire.Stamp(s.now)
+	s.run(2 * pastHold)
+	s.expect("opened updated")
+	s.mend(s.paths)
+	s.end(undone)
+	s.run(pastHold)
+	s.expect("opened updated closed")
+}
+
+func TestTwoRulesThatRelapseWithinSecondsPageOnce(t *testing.T) {
+	s := newScene(t, cut, alert.Rule{Name: "own", VantagePoint: "fra", MinUnreachable: 5}, alert.Rule{Name: "moved", MinPaths: 5})
+	s.refuse("ams", 10)
+	s.refuse("fra", 10)
+	s.then(brokenWay, time.Minute)
+	s.then(detourWay, pastHold)
+	s.trace(s.paths[:10], brokenDetour)
+	s.run(2 * time.Second)
+	s.then(brokenDetour, time.Minute)
+	pages := 0
+	for _, n := range s.state().Waiting("pager") {
+		if n.GetKind() == api.NoticeKind_NOTICE_KIND_OPENED {
+			pages++
+		}
+	}
+	if a := s.state().Alerts; pages != 2 || a[len(a)-1].Postings["own"].Ended != 0 {
+		t.Errorf("two outages have paged %d times", pages)
+	}
+}

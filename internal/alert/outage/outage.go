@@ -1,0 +1,255 @@
+// Package outage divides the paths that are cut off into outages: those that alerts have told of, and new ones.
+// journal/set-of-cut-paths.md has the reasons.
+package outage
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/cutoff"
+)
+
+const (
+	// Together is how far apart paths may be found cut off, and be one outage with nothing but their last router in common.
+	Together = 30 * time.Minute
+	// EnoughSure confirmed paths speak for the others of an outage that one trace has found.
+	EnoughSure = 8
+)
+
+// Cut is a path that is cut off or, if it stands for no Paths, what an event adds to its own.
+type Cut struct {
+	cutoff.Path
+	// At and Next name After and Beside, since a private address is another router at each vantage point.
+	At, Next string
+	// Inferred are the event's paths that are taken to be cut off, or not seen to be back. They can hold an alert.
+	Inferred uint32
+	// Sure is how many of its paths can raise one, and Each their mean weight.
+	Sure, Each float64
+	// Ripe says that it would be sure if a trace confirmed it, and Quiet that it is no news, and can only hold an alert.
+	Ripe, Quiet bool
+	// Over says that it is the worst of a round which has ended, and adds up with nothing else.
+	Over bool
+	// Began and Closed are its event's.
+	Began, Closed route.Time
+	// Untold says that it is no part of its outage, and only adds up with it.
+	Untold bool
+}
+
+// Size is a number of paths, and their weight.
+type Size struct {
+	Paths  uint32
+	Weight float64
+}
+
+// Cuts are those of one outage.
+type Cuts []Cut
+
+func (cs Cuts) sum(count func(Cut) float64) Size {
+	var paths, weight float64
+	for _, c := range cs {
+		n := count(c)
+		paths, weight = paths+n, weight+n*c.Each
+	}
+	return Size{uint32(math.Round(paths)), weight}
+}
+
+// Measured counts the paths that their own traces show to be cut off.
+func (cs Cuts) Measured() uint32 {
+	return cs.sum(func(c Cut) float64 { return float64(c.Paths) }).Paths
+}
+
+// Most counts all that may be cut off.
+func (cs Cuts) Most() Size {
+	return cs.sum(func(c Cut) float64 { return float64(c.Paths + c.Inferred) })
+}
+
+// Least counts those that surely are.
+func (cs Cuts) Least() Size {
+	confirmed := 0
+	for _, c := range cs {
+		if c.Ripe && c.Sure > 0 {
+			confirmed++
+		}
+	}
+	return cs.sum(func(c Cut) float64 {
+		if c.Ripe && confirmed >= EnoughSure {
+			return float64(c.Paths)
+		}
+		return c.Sure
+	})
+}
+
+// Events returns those that have any of its paths, the one with the most first.
+func (cs Cuts) Events() []uint64 {
+	paths := map[uint64]float64{}
+	for _, c := range cs {
+		if c.Event != 0 {
+			paths[c.Event] += max(float64(c.Paths+c.Inferred), c.Sure)
+		}
+	}
+	return slices.SortedFunc(maps.Keys(paths), func(a, b uint64) int { return cmp.Or(cmp.Compare(paths[b], paths[a]), cmp.Compare(a, b)) })
+}
+
+// Event returns the one with the most of its paths, or zero if events have under a quarter of them.
+func (cs Cuts) Event() uint64 {
+	inEvents := cs.those(func(c Cut) bool { return c.Event != 0 })
+	if len(inEvents) == 0 || 4*inEvents.Most().Paths < cs.Most().Paths {
+		return 0
+	}
+	return cs.Events()[0]
+}
+
+// Told leaves out the cuts that only add up with an outage.
+func (cs Cuts) Told() Cuts { return cs.those(func(c Cut) bool { return !c.Untold }) }
+
+// Typical returns one that breaks where most do, the first to be found there.
+func (cs Cuts) Typical() (typical Cut) {
+	paths, most := map[[2]string]uint32{}, uint32(0)
+	for _, c := range cs {
+		paths[[2]string{c.At, c.Next}] += c.Paths
+	}
+	for _, c := range cs {
+		if n := paths[[2]string{c.At, c.Next}]; n > most || n == most && c.From < typical.From {
+			typical, most = c, n
+		}
+	}
+	return typical
+}
+
+func (cs Cuts) those(keep func(Cut) bool) (some Cuts) {
+	for _, c := range cs {
+		if keep(c) {
+			some = append(some, c)
+		}
+	}
+	return some
+}
+
+// Division is what a rule makes of the paths that are cut off.
+type Division struct {
+	// Told has the cuts of each claim. New are the further outages that match, and Doubtful those that would if traces bore them out.
+	Told          []Cuts
+	New, Doubtful []Cuts
+}
+
+// Rule is as much of one as Divide needs.
+type Rule struct {
+	Matches func(Cuts, Size) bool
+	// Whole says that it names its destinations, so that all their cuts add up. On the whole Internet some are always down.
+	Whole bool
+	// Dead reports whether a hop passes no path at all.
+	Dead func(hop string) bool
+}
+
+// Divide gives each cut to the claim that follows its event, or else to the first that has it, and looks for outages in the rest.
+func (r Rule) Divide(cuts Cuts, claims []*Claim, followed []uint64, now route.Time) Division {
+	d, rest := Division{Told: make([]Cuts, len(claims))}, Cuts{}
+	for _, c := range cuts {
+		i := slices.Index(followed, c.Event)
+		if i < 0 || c.Event == 0 {
+			i = slices.IndexFunc(claims, func(claim *Claim) bool { return claim.Has(c, r.Dead) })
+		}
+		if i >= 0 {
+			d.Told[i] = append(d.Told[i], c)
+		} else if !c.Quiet {
+			rest = append(rest, c)
+		}
+	}
+	for {
+		var best Cuts
+		var most uint32
+		d.Doubtful = nil
+		for _, group := range r.groups(rest, now) {
+			if least := group.Least(); r.Matches(group, least) && least.Paths > most {
+				best, most = group, least.Paths
+			} else if r.Matches(group, group.Most()) {
+				d.Doubtful = append(d.Doubtful, group)
+			}
+		}
+		if best == nil {
+			for _, told := range d.Told {
+				told.countOnce()
+			}
+			r.addBeside(d.Told, claims, rest, now)
+			return d
+		}
+		claim := &Claim{}
+		claim.Add(best, now)
+		has := func(c Cut) bool { return claim.Has(c, r.Dead) }
+		others := rest.those(func(c Cut) bool { return !has(c) })
+		if d.New = append(d.New, rest.those(has)); len(others) == len(rest) || r.Whole && !best[0].Over {
+			d.New[len(d.New)-1], others = best, nil // no claim is large enough for all of it
+		}
+		rest = others
+	}
+}
+
+// countOnce takes the paths that a closed event has not seen back for those of the events that began since.
+func (cs Cuts) countOnce() {
+	for i, left := range cs {
+		if left.Inferred > 0 && left.Closed != 0 {
+			cs[i].Inferred -= min(left.Inferred, cs.those(func(c Cut) bool { return c.Began >= left.Closed }).Most().Paths)
+		}
+	}
+}
+
+// addBeside holds an outage that has shrunk with the cuts that add up with it, and are too few to page. It would page again at once.
+func (r Rule) addBeside(told []Cuts, claims []*Claim, rest Cuts, now route.Time) {
+	for i, claim := range claims {
+		if r.Matches(told[i], told[i].Most()) {
+			continue
+		}
+		beside := rest.those(func(c Cut) bool { return !c.Over && (r.Whole || has(claim.Hops, c.At) && c.addsUp(now)) })
+		for j := range beside {
+			beside[j].Untold = true
+		}
+		if all := slices.Concat(told[i], beside); r.Matches(all, all.Most()) && !r.Matches(beside, beside.Most()) {
+			told[i] = all
+		}
+	}
+}
+
+// addsUp reports whether a cut counts with the others at its hop. One router refuses every prefix that is withdrawn, and a day's would add up.
+func (c Cut) addsUp(now route.Time) bool { return !c.Refused || now.Sub(c.From) < Together }
+
+// groups returns the cuts of each event, of each last hop and of each origin. One cut may be in several.
+func (r Rule) groups(cuts Cuts, now route.Time) (groups []Cuts) {
+	type key struct {
+		event  uint64
+		hop    string
+		origin route.ASN
+		all    bool
+	}
+	index := map[key]int{}
+	add := func(k key, c Cut) {
+		if k == (key{}) {
+			return
+		} else if _, known := index[k]; !known {
+			index[k], groups = len(groups), append(groups, nil)
+		}
+		groups[index[k]] = append(groups[index[k]], c)
+	}
+	for _, c := range cuts {
+		switch {
+		case c.Over:
+			add(key{event: c.Event, all: true}, c)
+			continue
+		case r.Whole:
+			add(key{all: true}, c)
+			continue
+		case c.addsUp(now):
+			add(key{hop: c.At}, c)
+		}
+		if add(key{event: c.Event}, c); c.Paths > 0 && c.Origin != 0 {
+			add(key{origin: c.Origin}, c)
+		} else if c.Paths > 0 {
+			add(key{hop: fmt.Sprint("to ", c.Dest)}, c)
+		}
+	}
+	return groups
+}
