@@ -13,6 +13,19 @@ Less visibly, that address is one hop of the index, so unrelated faults can shar
 A loop that rests on one recurring address is now put to the test by a packet with the highest TTL. If that arrives it is no loop, which also covers addresses that no list has, such as one private loopback on every router.
 For a listed address it must expire. That costs one probe for most such traces. A lap of two addresses is not asked, so the usual loop costs nothing more. A known route with a listed address is always traced whole, since a reply from it does not say where on the route it is.
 
+## Sites
+
+On the real programs with a mock network, 1,500 paths crossed three unrelated pairs of such routers. The paths of one pair were rerouted, and 20 s later those of another. Each cell is one run.
+
+| A roll call's cells | A detour of as many hops | One hop longer |
+|---|---|---|
+| At the shared address, as before (2,400 paths) | Not run | One event for both |
+| The same, but the address is no mark | Three or more events, with part of the paths | One event, with only the first fault's paths |
+| `Zone.Left` passes over it, to the hop at which the routes join | No event | Two events of 500 |
+| **Past the hop before it, and it is no mark** | Two events of 500 | Two events of 500 |
+
+**What is left.** The index still has the address, so `impact --hop 192.0.0.8` lists every path that shows it. A black hole just behind such a router has no other hop to go by: two of them made two events of 500, but both "perhaps at router 192.0.0.8".
+
 ## What failed
 
 Silence looked like the fix in one place, since everything after the prober knows silence. It passed the script that had shown the false loop, and its own tests.

@@ -29,7 +29,7 @@ func (c *Change) Marks(asOf func(route.Addr) route.ASN) (marks []Mark) {
 	}
 	for i, hops := range [][]route.Addr{lost, c.Joined()} {
 		for _, hop := range hops {
-			if !hop.Local() && hop != c.Dest {
+			if !hop.Local() && !hop.Placeholder() && hop != c.Dest {
 				marks = with(marks, Mark{Hop: hop, Joined: i == 1})
 			}
 		}
