@@ -60,5 +60,14 @@ With no key nothing is asked. Every member is then on one machine, so a wipe of 
 ## An image from before the growth
 
 A machine that is rolled back whole has the settings, files and key of a lone server that was merely off. No leave is involved, since it founds nothing.
-The only input that can differ is a caller's memory. We designed a header by which probers and the Go client would say how large they had last seen this cluster, and did not build it.
-It protects a caller only until that restarts, and the writes that matter most, an exclusion or a pause, come from a command that remembers nothing. So `founder-rolled-back` stays.
+The only input that can differ is a caller's memory. So each answer says how large the cluster is, and probers and the Go client say what they last heard.
+A server refuses a caller that has known the *same* cluster at a later change of members, and at twice its size. That keeps a running prober's results in its spool, and keeps it from probing by the image's old exclusions.
+
+| Option | Verdict |
+|---|---|
+| A prober's word stops the server for everyone | Any enrolled prober could stop the cluster, unless the word were signed. Not built |
+| Also refuse a caller that knew *another*, larger cluster there | Built, since it covers a wipe with no key. Two tests then failed, rightly: a prober must obey a cluster that was founded anew on purpose. Taken out |
+| Keep the memory in a file, for the command line | Hidden state on every operator's machine, and `curl` would still have none. Not built |
+| **Refuse only that caller, from memory** | Chosen. Nobody need be believed, and a restart of the caller is the way out |
+
+A command remembers nothing, so `founder-rolled-back` stays, for the writes of people.

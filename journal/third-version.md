@@ -19,6 +19,7 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | A late import that ends in stars is [judged as it is read](bugs/stars-by-import-order.md) | The bit `isShort` on a row that is not mixed | It counts as the route of its time |
 | A window that an alert's event may be near | `Window.Near` in the alerts' state | The alert only names the window |
 | Usual round trips by link, and what a failover left | `Baselines`, `FailedOver` and more in the setting `quality`, and `Sheet.RepliesOnly` | They are left out |
+| Alerts with no event, and `paths --unreachable` with no event | New keys of an alert and a posting, which 0.4.0 may drop and `State.Inherit` rebuilds | Events alone page |
 | Paths that are only presumed to be back after a window | `Aftermath.presumed` | It says that every path is back |
 | How long a prober had been [quiet](bugs/gap-began-at-last-call.md) | `Quiet` in `Heard` and in `Stops` | A gap begins at the last call |
 
@@ -32,5 +33,6 @@ Release 0.4.0 passes over each of these, and none is in a log.
 | `Callers` beside a report | Its callers have no vote on [a leap](clock-leaps.md). It can still follow wrong wall clocks, and pull the rest along |
 | `Founders` in a server's account of itself | It is not asked to list its peers before [a growth](founding.md#growth-is-the-unsafe-step) |
 | `Source` in a backup and a genesis, and the call `Succession` | It is [neither replaced nor a copy](succession.md) |
+| The header `Changewatch-Extent` | It refuses nobody after [a rollback](founding.md#an-image-from-before-the-growth) |
 | `Resumed` and `Began` in a server's account of itself | `status` does not say from when the cluster resumed |
 | `Withheld` in a prober's call, and a trail's `Last` | As before |

@@ -154,6 +154,7 @@ type Node struct {
 	transports  [traffics]*http.Transport
 	relays      [traffics]*http.Transport // for what goes through a third server, which must not hold up that one's own
 	ways        atomic.Pointer[map[string]*way]
+	members     atomic.Pointer[roster.Members]
 	genesis     atomic.Pointer[roster.Genesis]
 	note        atomic.Pointer[core.Note]
 	received    atomic.Uint64
@@ -348,6 +349,7 @@ func (n *Node) publish(c *core.Node) {
 		n.workers.Go(g.runTasks)
 	}
 	n.roster.Store(c.Roster())
+	n.members.Store(c.Members())
 	n.genesis.Store(c.Genesis())
 	n.version.Store(int64(c.Version()))
 }
@@ -401,6 +403,12 @@ func (n *Node) Losses() []roster.Loss { return n.roster.Load().Losses }
 
 // Names returns those of the cluster's members.
 func (n *Node) Names() []string { return n.roster.Load().Names() }
+
+// Extent returns the index of the catalog's configuration, and how many servers it has. Cluster must be known.
+func (n *Node) Extent() (index uint64, servers int) {
+	m := n.members.Load()
+	return m.Index, len(m.Roster.Servers)
+}
 
 // Status describes the cluster as this server sees it.
 func (n *Node) Status() Status {

@@ -196,7 +196,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.feeds.Run(work) })
 	workers.Go(func() { s.door.Run(work) })
 
-	web, served := httpServer(work, s.cfg, withGrownStack(s.replicas.hearCallers(s.gate.Wrap(s.unlessSucceeded(s.mux))))), make(chan error, 1)
+	web, served := httpServer(work, s.cfg, withGrownStack(s.replicas.hearCallers(s.gate.Wrap(s.unlessOutgrown(s.unlessSucceeded(s.mux)))))), make(chan error, 1)
 	workers.Go(func() {
 		if s.cfg.listenTLS != nil {
 			served <- web.ServeTLS(wanted.Listener(s.listener), "", "")

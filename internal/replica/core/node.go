@@ -174,6 +174,9 @@ func (n *Node) Roster() *roster.Roster {
 	return n.founders
 }
 
+// Members returns the catalog's newest configuration heard of, or nil if the cluster is not known yet.
+func (n *Node) Members() *roster.Members { return n.catalog() }
+
 // Joined reports whether Roster is that of this cluster, and not of this server's settings.
 func (n *Node) Joined(cluster uint64) bool { return n.genesis != nil && n.genesis.Cluster == cluster }
 

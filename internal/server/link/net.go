@@ -25,6 +25,7 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 type Net struct {
 	*http.Client
 	scheme string
+	seen   seen
 	// Way, if set, returns what to put before a path where a server's own address will not do.
 	// Its context ends when calls under way will get no answer.
 	Way func(server string) (relay string, open context.Context)
@@ -32,7 +33,7 @@ type Net struct {
 	Calling func(method string)
 }
 
-// ClockHeader holds the caller's wall clock, in Unix milliseconds. A server with no peers has nobody else to ask.
+// ClockHeader holds the caller's wall clock, in Unix milliseconds. It is the servers' second opinion of the time.
 const ClockHeader = "Changewatch-Clock"
 
 // New returns a Net that uses TLS unless config is nil, and the system's network unless dial is set.
@@ -83,7 +84,11 @@ func (t transports) CloseIdleConnections() {
 // Do makes a request. It names the mistake of speaking plain HTTP to a server that has a key.
 func (n *Net) Do(req *http.Request) (*http.Response, error) {
 	req.Header.Set(ClockHeader, strconv.FormatInt(time.Now().UnixMilli(), 10))
+	n.seen.tell(req)
 	res, err := n.Client.Do(req)
+	if err == nil {
+		n.seen.learn(res)
+	}
 	// Go's TLS listener answers so, and nothing else here speaks HTTP/1.0.
 	if err == nil && res.StatusCode == http.StatusBadRequest && res.Proto == "HTTP/1.0" {
 		_ = res.Body.Close()

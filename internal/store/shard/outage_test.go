@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
 	"changewatch.dev/changewatch/internal/store/ledger"
@@ -142,6 +143,18 @@ func TestRepeatingAnImportFromBeforeProbingChangesNoPastRoute(t *testing.T) {
 	f.apply(Entry{Now: second(13), Records: lateStars()})
 	f.trace("A B C x", 20)
 	f.apply(Entry{Now: second(21), Records: lateStars()})
+	then, _, err := f.RouteAt(f.VP("vp"), f.dest("x"), second(11))
+	f.want([]any{len(then.Route.Hops), err}, "[2 <nil>]")
+}
+
+func TestALateImportIsStoredAsItWasBeforeTheThirdVersion(t *testing.T) {
+	f := newFixture(t)
+	probed := route.Record{VP: "vp", Dest: addr("x"), Trace: route.Trace{Route: reached("A B C x"), At: second(5)}}
+	f.apply(Entry{Now: second(13), Version: roster.SecondVersion, Records: []route.Record{probed}})
+	f.VP("vp").overImported.add(f.dest("x"))
+	for _, record := range lateStars() {
+		f.apply(Entry{Now: second(13), Version: roster.SecondVersion, Records: []route.Record{record}})
+	}
 	then, _, err := f.RouteAt(f.VP("vp"), f.dest("x"), second(11))
 	f.want([]any{len(then.Route.Hops), err}, "[2 <nil>]")
 }
