@@ -173,6 +173,9 @@ func (e *evidence) blame(s Symptom, open map[Link]*Degradation, earlier []Lead) 
 		if c.left() { // it is their detour that is slower
 			continue
 		}
+		if !x.incumbent && e.fadingBefore(s, x, open) {
+			continue
+		}
 		if f.culprits[x.link] = sure; sure && !x.incumbent {
 			sudden = append(sudden, x)
 		}

@@ -32,6 +32,7 @@ var fewest = [Symptoms]uint32{Delay: 8, Loss: 100}
 
 // evidence is the shards' reports, added up.
 type evidence struct {
+	minute    Minute
 	all       Tally
 	links     []Crossing
 	index     map[Link]uint32
@@ -47,8 +48,8 @@ type labelTally struct {
 	spelling string
 }
 
-func gather(reports []*Report) *evidence {
-	e := &evidence{index: map[Link]uint32{}, labels: map[string]*labelTally{}}
+func gather(m Minute, reports []*Report) *evidence {
+	e := &evidence{minute: m, index: map[Link]uint32{}, labels: map[string]*labelTally{}}
 	for _, r := range reports {
 		if r != nil {
 			e.add(r)

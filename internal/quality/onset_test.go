@@ -47,6 +47,17 @@ func TestALinkThatWasBlamedForTheOnsetOfAnothersLossIsWithdrawn(t *testing.T) {
 	}
 }
 
+func TestALinkBehindAFaultThatEndsEarlyInAMinuteIsNotBlamed(t *testing.T) {
+	w := &world{t: t}
+	w.state.Advance(1, behind(400))
+	w.state.Advance(2, behind(15))
+	if len(w.state.Degradations) != 1 {
+		t.Errorf("there are %d degradations", len(w.state.Degradations))
+	}
+	w.state.Advance(3, behind(10))
+	w.expect("n") // it has lasted, so it is its own
+}
+
 func TestMinutesWithFewProbesAddUpToAnEnd(t *testing.T) {
 	for name, begin := range map[string]func(*world){
 		"delay": func(w *world) { w.delay = delays{'q': 50 * ms} },

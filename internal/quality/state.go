@@ -42,7 +42,7 @@ func (s *State) Ask(shard int, m Minute) *Question {
 
 // Advance takes in a minute's reports, by shard and nil for one that gave none. The sheet has every link, the busiest first.
 func (s *State) Advance(m Minute, reports []*Report) *Sheet {
-	e, sheet := gather(reports), &Sheet{Minute: m}
+	e, sheet := gather(m, reports), &Sheet{Minute: m}
 	if s.Through = m; s.Anchors == nil {
 		s.Anchors = map[int]map[route.VP][]Anchor{}
 	}

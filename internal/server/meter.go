@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/quality"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -53,6 +52,3 @@ func (s *Server) readMeterHere(_ context.Context, q *quality.Question) (r *quali
 	}
 	return r, err
 }
-
-// ThirdVersion reports whether the cluster has reached it.
-func (s *Server) ThirdVersion() bool { return s.replicas.node.Version() >= roster.ThirdVersion }

@@ -18,8 +18,6 @@ const linksKept, labelsKept = 2000, 1000
 type Meters interface {
 	// ReadMeters returns a report for each shard, or nil for one that gave none in time.
 	ReadMeters(ctx context.Context, ask func(shard int) *quality.Question) []*quality.Report
-	// ThirdVersion reports whether the cluster has reached it.
-	ThirdVersion() bool
 }
 
 func decodeQuality(data []byte) (s quality.State, err error) {
@@ -42,7 +40,7 @@ func (d *Meter) Store(ctx context.Context, meters Meters) error {
 	state, _ := decodeQuality(old) // as it has just done
 	sheet := state.Advance(minute, meters.ReadMeters(ctx, func(shard int) *quality.Question { return state.Ask(shard, minute) }))
 	trim(d.Annotator().Territory, sheet, state.Degradations)
-	if state.KeepBaselines(sheet); !meters.ThirdVersion() {
+	if state.KeepBaselines(sheet); d.Host.Mixed() {
 		state.AsOfSecondVersion(sheet)
 	}
 	e := &catalog.Entry{Swap: &catalog.Swap{Key: QualityKey, Old: old}, Sheet: &catalog.Sheet{Minute: uint32(minute)}}

@@ -48,8 +48,6 @@ func (*gauged) CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPat
 	return &api.CountPathsResponse{Paths: 150}, nil
 }
 
-func (*gauged) ThirdVersion() bool { return true }
-
 func (g *gauged) ReadMeters(context.Context, func(int) *quality.Question) []*quality.Report {
 	hop, _ := route.ParseAddr("192.0.2.7")
 	tally := quality.Tally{Counts: [...]quality.Count{{Of: 50}, {Of: 50}}, Replies: 50, RTT: 50 * 7}

@@ -80,7 +80,8 @@ func totals(t table, s *api.GetStatusResponse) {
 	t.row("Vantage points", fmt.Sprintf("%d of %d online", s.GetVantagePointsOnline(), s.GetVantagePoints()))
 	t.row("Paths", Number(s.GetPaths()))
 	if s.GetUnroutedPaths() > 0 {
-		t.row("Discovery", fmt.Sprintf("%s to go, about %s", Count(s.GetUnroutedPaths(), "path"), seconds(s.GetDiscoveryLeftS())))
+		// The last few may never get a route, so a short wait is not promised.
+		t.row("Discovery", Count(s.GetUnroutedPaths(), "path")+" to go"+either(s.GetDiscoveryLeftS() < 60, "", ", about "+seconds(s.GetDiscoveryLeftS())))
 	}
 	if s.GetRecheckBoundS() > 0 {
 		t.row("Every path checked", "within "+seconds(s.GetRecheckBoundS())+

@@ -75,6 +75,8 @@ func checks(w io.Writer, x *api.Watched) {
 	oldest := either(c.GetOldest() == nil, "", " The oldest check is from "+When(c.GetOldest())+".")
 	if allChecked(x) {
 		fmt.Fprintf(w, "Every path was checked in that time (%s).%s\n", Number(x.GetPaths()), oldest)
+	} else if c.GetDuring() == x.GetPaths() {
+		fmt.Fprintf(w, "All of a sample of %s of its %s were checked in that time.%s\n", Number(c.GetSampled()), Count(x.GetPaths(), "path"), oldest)
 	} else {
 		fmt.Fprintf(w, "Of %s, %s.%s A change of only a few paths may have gone unseen.\n", Count(x.GetPaths(), "path"), join(", ",
 			cmp.Or(some(c.GetDuring(), ""), "none")+" had their last check in that time", some(c.GetAfter(), " after it"),

@@ -39,9 +39,11 @@ function Checks({ watched: w }: { watched: Watched }) {
     <p class="note">
       {allChecked(w)
         ? `Every path was checked in that time (${number(w.paths)}).`
-        : `Of ${paths}, ${parts.filter(Boolean).join(", ")}.`}
+        : c.during === w.paths
+          ? `All of a sample of ${number(c.sampled)} of its ${paths} were checked in that time.`
+          : `Of ${paths}, ${parts.filter(Boolean).join(", ")}.`}
       {c.oldest && ` The oldest check is from ${when(c.oldest)} UTC.`}
-      {!allChecked(w) && " A change of only a few paths may have gone unseen."}
+      {c.during < w.paths && " A change of only a few paths may have gone unseen."}
       {!!c.stopped && ` Paths that are refused, loop or go dark now: ${some(c.stopped)}.`}
       {!!c.silent && ` Paths whose destinations do not answer: ${some(c.silent)}. Outages of those ${silentNote}`}
     </p>

@@ -97,8 +97,8 @@ function NotBack({ w, closed }: { w: Window; closed?: boolean }) {
       <h3>
         <Badge tone={!closed ? "bad" : w.aftermath?.paths ? "warn" : "good"}>{closed ? "closed" : "firing"}</Badge>{" "}
         <a href={link(["window", w.name])}>
-          {w.aftermath?.paths ? `${count(w.aftermath.paths, "path")} not known to be back` : allBack(w)} after
-          maintenance {w.name}
+          {w.aftermath?.paths ? `${count(w.aftermath.paths, "path")} not known to be back` : allBack(w)} after maintenance{" "}
+          {w.name}
         </a>
       </h3>
       <p class="faint">{`The window ended ${when(w.end)} UTC, and its paths were last found so at ${when(w.aftermath?.at)} UTC`}</p>
@@ -108,7 +108,8 @@ function NotBack({ w, closed }: { w: Window; closed?: boolean }) {
 
 function WindowState({ w, asOf }: { w: Window; asOf?: Timestamp }) {
   if (w.aftermath?.paths) return <Badge tone="warn">{count(w.aftermath.paths, "path")} not known to be back</Badge>;
-  if (w.aftermath?.presumed) return <Badge tone="info">none known to be away, {count(w.aftermath.presumed, "path")} presumed back</Badge>;
+  if (w.aftermath?.presumed)
+    return <Badge tone="info">none known to be away, {count(w.aftermath.presumed, "path")} presumed back</Badge>;
   if (w.aftermath) return <Badge tone="good">every path came back</Badge>;
   return (
     <Badge tone="info">{millis(asOf) < millis(w.start) ? "planned" : millis(asOf) < millis(w.end) ? "going on" : "ended"}</Badge>
