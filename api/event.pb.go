@@ -274,6 +274,60 @@ func (CauseKind) EnumDescriptor() ([]byte, []int) {
 	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{3}
 }
 
+// Movement says what paths did at a cause's last end.
+type Movement int32
+
+const (
+	Movement_MOVEMENT_UNSPECIFIED Movement = 0
+	Movement_MOVEMENT_LEFT        Movement = 1
+	Movement_MOVEMENT_TOOK        Movement = 2
+	// They did one or the other.
+	Movement_MOVEMENT_EITHER Movement = 3
+)
+
+// Enum value maps for Movement.
+var (
+	Movement_name = map[int32]string{
+		0: "MOVEMENT_UNSPECIFIED",
+		1: "MOVEMENT_LEFT",
+		2: "MOVEMENT_TOOK",
+		3: "MOVEMENT_EITHER",
+	}
+	Movement_value = map[string]int32{
+		"MOVEMENT_UNSPECIFIED": 0,
+		"MOVEMENT_LEFT":        1,
+		"MOVEMENT_TOOK":        2,
+		"MOVEMENT_EITHER":      3,
+	}
+)
+
+func (x Movement) Enum() *Movement {
+	p := new(Movement)
+	*p = x
+	return p
+}
+
+func (x Movement) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Movement) Descriptor() protoreflect.EnumDescriptor {
+	return file_changewatch_v1_event_proto_enumTypes[4].Descriptor()
+}
+
+func (Movement) Type() protoreflect.EnumType {
+	return &file_changewatch_v1_event_proto_enumTypes[4]
+}
+
+func (x Movement) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Movement.Descriptor instead.
+func (Movement) EnumDescriptor() ([]byte, []int) {
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{4}
+}
+
 // Harm is the worst that an event did to its paths.
 type Harm int32
 
@@ -314,11 +368,11 @@ func (x Harm) String() string {
 }
 
 func (Harm) Descriptor() protoreflect.EnumDescriptor {
-	return file_changewatch_v1_event_proto_enumTypes[4].Descriptor()
+	return file_changewatch_v1_event_proto_enumTypes[5].Descriptor()
 }
 
 func (Harm) Type() protoreflect.EnumType {
-	return &file_changewatch_v1_event_proto_enumTypes[4]
+	return &file_changewatch_v1_event_proto_enumTypes[5]
 }
 
 func (x Harm) Number() protoreflect.EnumNumber {
@@ -327,7 +381,7 @@ func (x Harm) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Harm.Descriptor instead.
 func (Harm) EnumDescriptor() ([]byte, []int) {
-	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{4}
+	return file_changewatch_v1_event_proto_rawDescGZIP(), []int{5}
 }
 
 // Event is one routing event. The counts are those of its latest round.
@@ -672,12 +726,12 @@ type Cause struct {
 	// With no ends, they are those between which that route was left.
 	HopBefore string `protobuf:"bytes,40,opt,name=hop_before,json=hopBefore,proto3" json:"hop_before,omitempty"`
 	HopAfter  string `protobuf:"bytes,41,opt,name=hop_after,json=hopAfter,proto3" json:"hop_after,omitempty"`
-	// Set if the paths only fell silent: the last hop that still answered on the first of them, and the next, which had.
-	// The fault is between the two, or on the second's way back.
-	LastHeard    *string `protobuf:"bytes,42,opt,name=last_heard,json=lastHeard,proto3,oneof" json:"last_heard,omitempty"`
-	FirstUnheard *string `protobuf:"bytes,43,opt,name=first_unheard,json=firstUnheard,proto3,oneof" json:"first_unheard,omitempty"`
-	// True if paths left its last end, and false if they moved onto it. Unset if that is not known.
-	Left          *bool `protobuf:"varint,44,opt,name=left,proto3,oneof" json:"left,omitempty"`
+	// Set if the paths only fell silent: the last hop that still answered on the first of them, and the next one or two, which had.
+	// The fault is before the first of those, or on its way back.
+	LastHeard *string  `protobuf:"bytes,42,opt,name=last_heard,json=lastHeard,proto3,oneof" json:"last_heard,omitempty"`
+	Unheard   []string `protobuf:"bytes,43,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	// Unset in an alert that release 0.4.0 stored, and for a degradation.
+	Movement      *Movement `protobuf:"varint,44,opt,name=movement,proto3,enum=changewatch.v1.Movement,oneof" json:"movement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,18 +815,18 @@ func (x *Cause) GetLastHeard() string {
 	return ""
 }
 
-func (x *Cause) GetFirstUnheard() string {
-	if x != nil && x.FirstUnheard != nil {
-		return *x.FirstUnheard
+func (x *Cause) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
 	}
-	return ""
+	return nil
 }
 
-func (x *Cause) GetLeft() bool {
-	if x != nil && x.Left != nil {
-		return *x.Left
+func (x *Cause) GetMovement() Movement {
+	if x != nil && x.Movement != nil {
+		return *x.Movement
 	}
-	return false
+	return Movement_MOVEMENT_UNSPECIFIED
 }
 
 // Effect is what one round of an event did to the reported paths that pass the request's filter.
@@ -803,7 +857,10 @@ type Effect struct {
 	// Those of the unreachable whose destinations never answered, and that only lack routers' replies now. Their traffic may still pass.
 	NeverAnswered *uint32 `protobuf:"varint,15,opt,name=never_answered,json=neverAnswered,proto3,oneof" json:"never_answered,omitempty"`
 	// As in Impact.
-	MinutesApart  *uint32 `protobuf:"varint,16,opt,name=minutes_apart,json=minutesApart,proto3,oneof" json:"minutes_apart,omitempty"`
+	MinutesApart *uint32 `protobuf:"varint,16,opt,name=minutes_apart,json=minutesApart,proto3,oneof" json:"minutes_apart,omitempty"`
+	// Those that never crossed the router which is the guessed cause, if the inventory has that and they are over a tenth.
+	// The guess is then wrong for them, as when the fault is inside a tunnel.
+	OffCause      *uint32 `protobuf:"varint,17,opt,name=off_cause,json=offCause,proto3,oneof" json:"off_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +1003,13 @@ func (x *Effect) GetNeverAnswered() uint32 {
 func (x *Effect) GetMinutesApart() uint32 {
 	if x != nil && x.MinutesApart != nil {
 		return *x.MinutesApart
+	}
+	return 0
+}
+
+func (x *Effect) GetOffCause() uint32 {
+	if x != nil && x.OffCause != nil {
+		return *x.OffCause
 	}
 	return 0
 }
@@ -3624,7 +3688,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\bpresence\x18\a \x01(\x0e2\x18.changewatch.v1.PresenceH\x01R\bpresence\x88\x01\x01\x12#\n" +
 	"\rrepair_unseen\x18\b \x01(\bR\frepairUnseenB\b\n" +
 	"\x06_pathsB\v\n" +
-	"\t_presence\"\xd8\x02\n" +
+	"\t_presence\"\xdc\x02\n" +
 	"\x05Cause\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.changewatch.v1.CauseKindR\x04kind\x12+\n" +
 	"\x04ends\x18\x02 \x03(\v2\x17.changewatch.v1.SuspectR\x04ends\x12\x12\n" +
@@ -3634,12 +3698,11 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"hop_before\x18( \x01(\tR\thopBefore\x12\x1b\n" +
 	"\thop_after\x18) \x01(\tR\bhopAfter\x12\"\n" +
 	"\n" +
-	"last_heard\x18* \x01(\tH\x00R\tlastHeard\x88\x01\x01\x12(\n" +
-	"\rfirst_unheard\x18+ \x01(\tH\x01R\ffirstUnheard\x88\x01\x01\x12\x17\n" +
-	"\x04left\x18, \x01(\bH\x02R\x04left\x88\x01\x01B\r\n" +
-	"\v_last_heardB\x10\n" +
-	"\x0e_first_unheardB\a\n" +
-	"\x05_left\"\xf8\x04\n" +
+	"last_heard\x18* \x01(\tH\x00R\tlastHeard\x88\x01\x01\x12\x18\n" +
+	"\aunheard\x18+ \x03(\tR\aunheard\x129\n" +
+	"\bmovement\x18, \x01(\x0e2\x18.changewatch.v1.MovementH\x01R\bmovement\x88\x01\x01B\r\n" +
+	"\v_last_heardB\v\n" +
+	"\t_movement\"\xa8\x05\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12(\n" +
 	"\x04harm\x18\x02 \x01(\x0e2\x14.changewatch.v1.HarmR\x04harm\x12\x14\n" +
@@ -3658,11 +3721,14 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x06healed\x18\r \x01(\rH\x00R\x06healed\x88\x01\x01\x124\n" +
 	"\x13already_unreachable\x18\x0e \x01(\rH\x01R\x12alreadyUnreachable\x88\x01\x01\x12*\n" +
 	"\x0enever_answered\x18\x0f \x01(\rH\x02R\rneverAnswered\x88\x01\x01\x12(\n" +
-	"\rminutes_apart\x18\x10 \x01(\rH\x03R\fminutesApart\x88\x01\x01B\t\n" +
+	"\rminutes_apart\x18\x10 \x01(\rH\x03R\fminutesApart\x88\x01\x01\x12 \n" +
+	"\toff_cause\x18\x11 \x01(\rH\x04R\boffCause\x88\x01\x01B\t\n" +
 	"\a_healedB\x16\n" +
 	"\x14_already_unreachableB\x11\n" +
 	"\x0f_never_answeredB\x10\n" +
-	"\x0e_minutes_apart\"\x8b\x01\n" +
+	"\x0e_minutes_apartB\f\n" +
+	"\n" +
+	"_off_cause\"\x8b\x01\n" +
 	"\bSlowdown\x12\x14\n" +
 	"\x05paths\x18\x01 \x01(\rR\x05paths\x12\"\n" +
 	"\rrtt_before_ms\x18\x02 \x01(\x01R\vrttBeforeMs\x12 \n" +
@@ -3930,7 +3996,12 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x11CAUSE_KIND_ROUTER\x10\x02\x12\x15\n" +
 	"\x11CAUSE_KIND_BORDER\x10\x03\x12\x15\n" +
 	"\x11CAUSE_KIND_ORIGIN\x10\x04\x12\x17\n" +
-	"\x13CAUSE_KIND_BALANCER\x10\x05*V\n" +
+	"\x13CAUSE_KIND_BALANCER\x10\x05*_\n" +
+	"\bMovement\x12\x18\n" +
+	"\x14MOVEMENT_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rMOVEMENT_LEFT\x10\x01\x12\x11\n" +
+	"\rMOVEMENT_TOOK\x10\x02\x12\x13\n" +
+	"\x0fMOVEMENT_EITHER\x10\x03*V\n" +
 	"\x04Harm\x12\x14\n" +
 	"\x10HARM_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rHARM_REROUTED\x10\x01\x12\x0f\n" +
@@ -3949,153 +4020,155 @@ func file_changewatch_v1_event_proto_rawDescGZIP() []byte {
 	return file_changewatch_v1_event_proto_rawDescData
 }
 
-var file_changewatch_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_changewatch_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_changewatch_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_changewatch_v1_event_proto_goTypes = []any{
 	(EventStatus)(0),              // 0: changewatch.v1.EventStatus
 	(PathState)(0),                // 1: changewatch.v1.PathState
 	(Presence)(0),                 // 2: changewatch.v1.Presence
 	(CauseKind)(0),                // 3: changewatch.v1.CauseKind
-	(Harm)(0),                     // 4: changewatch.v1.Harm
-	(*Event)(nil),                 // 5: changewatch.v1.Event
-	(*Round)(nil),                 // 6: changewatch.v1.Round
-	(*Cause)(nil),                 // 7: changewatch.v1.Cause
-	(*Effect)(nil),                // 8: changewatch.v1.Effect
-	(*Slowdown)(nil),              // 9: changewatch.v1.Slowdown
-	(*Recovery)(nil),              // 10: changewatch.v1.Recovery
-	(*Suspect)(nil),               // 11: changewatch.v1.Suspect
-	(*Tally)(nil),                 // 12: changewatch.v1.Tally
-	(*Audit)(nil),                 // 13: changewatch.v1.Audit
-	(*ListEventsRequest)(nil),     // 14: changewatch.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),    // 15: changewatch.v1.ListEventsResponse
-	(*Coverage)(nil),              // 16: changewatch.v1.Coverage
-	(*GetEventRequest)(nil),       // 17: changewatch.v1.GetEventRequest
-	(*GetEventResponse)(nil),      // 18: changewatch.v1.GetEventResponse
-	(*LeftOut)(nil),               // 19: changewatch.v1.LeftOut
-	(*Share)(nil),                 // 20: changewatch.v1.Share
-	(*ChangeKey)(nil),             // 21: changewatch.v1.ChangeKey
-	(*ListPathsRequest)(nil),      // 22: changewatch.v1.ListPathsRequest
-	(*PathKey)(nil),               // 23: changewatch.v1.PathKey
-	(*ListPathsResponse)(nil),     // 24: changewatch.v1.ListPathsResponse
-	(*Path)(nil),                  // 25: changewatch.v1.Path
-	(*Proof)(nil),                 // 26: changewatch.v1.Proof
-	(*CountPathsResponse)(nil),    // 27: changewatch.v1.CountPathsResponse
-	(*MembershipRequest)(nil),     // 28: changewatch.v1.MembershipRequest
-	(*MembershipUpdate)(nil),      // 29: changewatch.v1.MembershipUpdate
-	(*Numbering)(nil),             // 30: changewatch.v1.Numbering
-	(*Account)(nil),               // 31: changewatch.v1.Account
-	(*PathSet)(nil),               // 32: changewatch.v1.PathSet
-	(*WatchEventsRequest)(nil),    // 33: changewatch.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),   // 34: changewatch.v1.WatchEventsResponse
-	(*ExplainPathRequest)(nil),    // 35: changewatch.v1.ExplainPathRequest
-	(*ExplainPathResponse)(nil),   // 36: changewatch.v1.ExplainPathResponse
-	(*EarlierMove)(nil),           // 37: changewatch.v1.EarlierMove
-	(*Standing)(nil),              // 38: changewatch.v1.Standing
-	(*HintRequest)(nil),           // 39: changewatch.v1.HintRequest
-	nil,                           // 40: changewatch.v1.Tally.StatesEntry
-	nil,                           // 41: changewatch.v1.Path.LabelsEntry
-	nil,                           // 42: changewatch.v1.CountPathsResponse.StatesEntry
-	(*timestamppb.Timestamp)(nil), // 43: google.protobuf.Timestamp
-	(*Locality)(nil),              // 44: changewatch.v1.Locality
-	(*RouterMessage)(nil),         // 45: changewatch.v1.RouterMessage
-	(*PathFilter)(nil),            // 46: changewatch.v1.PathFilter
-	(Side)(0),                     // 47: changewatch.v1.Side
-	(*Watched)(nil),               // 48: changewatch.v1.Watched
-	(*Change)(nil),                // 49: changewatch.v1.Change
-	(*Route)(nil),                 // 50: changewatch.v1.Route
-	(Staleness)(0),                // 51: changewatch.v1.Staleness
-	(*GetRouteResponse)(nil),      // 52: changewatch.v1.GetRouteResponse
+	(Movement)(0),                 // 4: changewatch.v1.Movement
+	(Harm)(0),                     // 5: changewatch.v1.Harm
+	(*Event)(nil),                 // 6: changewatch.v1.Event
+	(*Round)(nil),                 // 7: changewatch.v1.Round
+	(*Cause)(nil),                 // 8: changewatch.v1.Cause
+	(*Effect)(nil),                // 9: changewatch.v1.Effect
+	(*Slowdown)(nil),              // 10: changewatch.v1.Slowdown
+	(*Recovery)(nil),              // 11: changewatch.v1.Recovery
+	(*Suspect)(nil),               // 12: changewatch.v1.Suspect
+	(*Tally)(nil),                 // 13: changewatch.v1.Tally
+	(*Audit)(nil),                 // 14: changewatch.v1.Audit
+	(*ListEventsRequest)(nil),     // 15: changewatch.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),    // 16: changewatch.v1.ListEventsResponse
+	(*Coverage)(nil),              // 17: changewatch.v1.Coverage
+	(*GetEventRequest)(nil),       // 18: changewatch.v1.GetEventRequest
+	(*GetEventResponse)(nil),      // 19: changewatch.v1.GetEventResponse
+	(*LeftOut)(nil),               // 20: changewatch.v1.LeftOut
+	(*Share)(nil),                 // 21: changewatch.v1.Share
+	(*ChangeKey)(nil),             // 22: changewatch.v1.ChangeKey
+	(*ListPathsRequest)(nil),      // 23: changewatch.v1.ListPathsRequest
+	(*PathKey)(nil),               // 24: changewatch.v1.PathKey
+	(*ListPathsResponse)(nil),     // 25: changewatch.v1.ListPathsResponse
+	(*Path)(nil),                  // 26: changewatch.v1.Path
+	(*Proof)(nil),                 // 27: changewatch.v1.Proof
+	(*CountPathsResponse)(nil),    // 28: changewatch.v1.CountPathsResponse
+	(*MembershipRequest)(nil),     // 29: changewatch.v1.MembershipRequest
+	(*MembershipUpdate)(nil),      // 30: changewatch.v1.MembershipUpdate
+	(*Numbering)(nil),             // 31: changewatch.v1.Numbering
+	(*Account)(nil),               // 32: changewatch.v1.Account
+	(*PathSet)(nil),               // 33: changewatch.v1.PathSet
+	(*WatchEventsRequest)(nil),    // 34: changewatch.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),   // 35: changewatch.v1.WatchEventsResponse
+	(*ExplainPathRequest)(nil),    // 36: changewatch.v1.ExplainPathRequest
+	(*ExplainPathResponse)(nil),   // 37: changewatch.v1.ExplainPathResponse
+	(*EarlierMove)(nil),           // 38: changewatch.v1.EarlierMove
+	(*Standing)(nil),              // 39: changewatch.v1.Standing
+	(*HintRequest)(nil),           // 40: changewatch.v1.HintRequest
+	nil,                           // 41: changewatch.v1.Tally.StatesEntry
+	nil,                           // 42: changewatch.v1.Path.LabelsEntry
+	nil,                           // 43: changewatch.v1.CountPathsResponse.StatesEntry
+	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
+	(*Locality)(nil),              // 45: changewatch.v1.Locality
+	(*RouterMessage)(nil),         // 46: changewatch.v1.RouterMessage
+	(*PathFilter)(nil),            // 47: changewatch.v1.PathFilter
+	(Side)(0),                     // 48: changewatch.v1.Side
+	(*Watched)(nil),               // 49: changewatch.v1.Watched
+	(*Change)(nil),                // 50: changewatch.v1.Change
+	(*Route)(nil),                 // 51: changewatch.v1.Route
+	(Staleness)(0),                // 52: changewatch.v1.Staleness
+	(*GetRouteResponse)(nil),      // 53: changewatch.v1.GetRouteResponse
 }
 var file_changewatch_v1_event_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Event.status:type_name -> changewatch.v1.EventStatus
-	43, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
-	43, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
-	43, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
-	43, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
-	11, // 5: changewatch.v1.Event.suspects:type_name -> changewatch.v1.Suspect
-	12, // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
-	6,  // 7: changewatch.v1.Event.rounds:type_name -> changewatch.v1.Round
-	7,  // 8: changewatch.v1.Event.cause:type_name -> changewatch.v1.Cause
-	44, // 9: changewatch.v1.Event.locality:type_name -> changewatch.v1.Locality
-	45, // 10: changewatch.v1.Event.router_messages:type_name -> changewatch.v1.RouterMessage
-	8,  // 11: changewatch.v1.Event.effect:type_name -> changewatch.v1.Effect
-	43, // 12: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
-	43, // 13: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
-	44, // 14: changewatch.v1.Round.locality:type_name -> changewatch.v1.Locality
-	8,  // 15: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
-	7,  // 16: changewatch.v1.Round.cause:type_name -> changewatch.v1.Cause
+	44, // 1: changewatch.v1.Event.first_seen:type_name -> google.protobuf.Timestamp
+	44, // 2: changewatch.v1.Event.began_at:type_name -> google.protobuf.Timestamp
+	44, // 3: changewatch.v1.Event.opened_at:type_name -> google.protobuf.Timestamp
+	44, // 4: changewatch.v1.Event.closed_at:type_name -> google.protobuf.Timestamp
+	12, // 5: changewatch.v1.Event.suspects:type_name -> changewatch.v1.Suspect
+	13, // 6: changewatch.v1.Event.tally:type_name -> changewatch.v1.Tally
+	7,  // 7: changewatch.v1.Event.rounds:type_name -> changewatch.v1.Round
+	8,  // 8: changewatch.v1.Event.cause:type_name -> changewatch.v1.Cause
+	45, // 9: changewatch.v1.Event.locality:type_name -> changewatch.v1.Locality
+	46, // 10: changewatch.v1.Event.router_messages:type_name -> changewatch.v1.RouterMessage
+	9,  // 11: changewatch.v1.Event.effect:type_name -> changewatch.v1.Effect
+	44, // 12: changewatch.v1.Round.began_at:type_name -> google.protobuf.Timestamp
+	44, // 13: changewatch.v1.Round.closed_at:type_name -> google.protobuf.Timestamp
+	45, // 14: changewatch.v1.Round.locality:type_name -> changewatch.v1.Locality
+	9,  // 15: changewatch.v1.Round.effect:type_name -> changewatch.v1.Effect
+	8,  // 16: changewatch.v1.Round.cause:type_name -> changewatch.v1.Cause
 	2,  // 17: changewatch.v1.Round.presence:type_name -> changewatch.v1.Presence
 	3,  // 18: changewatch.v1.Cause.kind:type_name -> changewatch.v1.CauseKind
-	11, // 19: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
-	4,  // 20: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
-	20, // 21: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
-	9,  // 22: changewatch.v1.Effect.slower:type_name -> changewatch.v1.Slowdown
-	40, // 23: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
-	43, // 24: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
-	13, // 25: changewatch.v1.Tally.audit:type_name -> changewatch.v1.Audit
-	0,  // 26: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
-	43, // 27: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
-	43, // 28: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
-	46, // 29: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
-	47, // 30: changewatch.v1.ListEventsRequest.sides:type_name -> changewatch.v1.Side
-	43, // 31: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	5,  // 32: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
-	16, // 33: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
-	48, // 34: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
-	43, // 35: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
-	46, // 36: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
-	43, // 37: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
-	5,  // 38: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
-	49, // 39: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
-	20, // 40: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
-	20, // 41: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
-	20, // 42: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
-	10, // 43: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
-	48, // 44: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
-	19, // 45: changewatch.v1.GetEventResponse.left_out:type_name -> changewatch.v1.LeftOut
-	43, // 46: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
-	21, // 47: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
-	43, // 48: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
-	1,  // 49: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
-	46, // 50: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
-	23, // 51: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
-	43, // 52: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	25, // 53: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
-	48, // 54: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 55: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
-	50, // 56: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
-	50, // 57: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
-	50, // 58: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
-	51, // 59: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
-	43, // 60: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
-	26, // 61: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
-	41, // 62: changewatch.v1.Path.labels:type_name -> changewatch.v1.Path.LabelsEntry
-	43, // 63: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
-	43, // 64: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	42, // 65: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	31, // 66: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
-	48, // 67: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 68: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	43, // 69: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	5,  // 70: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	30, // 71: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	31, // 72: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	32, // 73: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 74: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	43, // 75: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	5,  // 76: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	43, // 77: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	52, // 78: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	38, // 79: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	37, // 80: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
-	6,  // 81: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
-	1,  // 82: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
-	1,  // 83: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	12, // 19: changewatch.v1.Cause.ends:type_name -> changewatch.v1.Suspect
+	4,  // 20: changewatch.v1.Cause.movement:type_name -> changewatch.v1.Movement
+	5,  // 21: changewatch.v1.Effect.harm:type_name -> changewatch.v1.Harm
+	21, // 22: changewatch.v1.Effect.hit:type_name -> changewatch.v1.Share
+	10, // 23: changewatch.v1.Effect.slower:type_name -> changewatch.v1.Slowdown
+	41, // 24: changewatch.v1.Tally.states:type_name -> changewatch.v1.Tally.StatesEntry
+	44, // 25: changewatch.v1.Tally.pending_since:type_name -> google.protobuf.Timestamp
+	14, // 26: changewatch.v1.Tally.audit:type_name -> changewatch.v1.Audit
+	0,  // 27: changewatch.v1.ListEventsRequest.statuses:type_name -> changewatch.v1.EventStatus
+	44, // 28: changewatch.v1.ListEventsRequest.since:type_name -> google.protobuf.Timestamp
+	44, // 29: changewatch.v1.ListEventsRequest.until:type_name -> google.protobuf.Timestamp
+	47, // 30: changewatch.v1.ListEventsRequest.filter:type_name -> changewatch.v1.PathFilter
+	48, // 31: changewatch.v1.ListEventsRequest.sides:type_name -> changewatch.v1.Side
+	44, // 32: changewatch.v1.ListEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	6,  // 33: changewatch.v1.ListEventsResponse.events:type_name -> changewatch.v1.Event
+	17, // 34: changewatch.v1.ListEventsResponse.coverage:type_name -> changewatch.v1.Coverage
+	49, // 35: changewatch.v1.ListEventsResponse.watched:type_name -> changewatch.v1.Watched
+	44, // 36: changewatch.v1.Coverage.oldest_check:type_name -> google.protobuf.Timestamp
+	47, // 37: changewatch.v1.GetEventRequest.filter:type_name -> changewatch.v1.PathFilter
+	44, // 38: changewatch.v1.GetEventResponse.as_of:type_name -> google.protobuf.Timestamp
+	6,  // 39: changewatch.v1.GetEventResponse.event:type_name -> changewatch.v1.Event
+	50, // 40: changewatch.v1.GetEventResponse.example:type_name -> changewatch.v1.Change
+	21, // 41: changewatch.v1.GetEventResponse.top_vantage_points:type_name -> changewatch.v1.Share
+	21, // 42: changewatch.v1.GetEventResponse.top_origins:type_name -> changewatch.v1.Share
+	21, // 43: changewatch.v1.GetEventResponse.top_labels:type_name -> changewatch.v1.Share
+	11, // 44: changewatch.v1.GetEventResponse.recovery:type_name -> changewatch.v1.Recovery
+	49, // 45: changewatch.v1.GetEventResponse.watched:type_name -> changewatch.v1.Watched
+	20, // 46: changewatch.v1.GetEventResponse.left_out:type_name -> changewatch.v1.LeftOut
+	44, // 47: changewatch.v1.ChangeKey.at:type_name -> google.protobuf.Timestamp
+	22, // 48: changewatch.v1.ListPathsRequest.zones_of:type_name -> changewatch.v1.ChangeKey
+	44, // 49: changewatch.v1.ListPathsRequest.at:type_name -> google.protobuf.Timestamp
+	1,  // 50: changewatch.v1.ListPathsRequest.states:type_name -> changewatch.v1.PathState
+	47, // 51: changewatch.v1.ListPathsRequest.filter:type_name -> changewatch.v1.PathFilter
+	24, // 52: changewatch.v1.ListPathsRequest.only:type_name -> changewatch.v1.PathKey
+	44, // 53: changewatch.v1.ListPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	26, // 54: changewatch.v1.ListPathsResponse.paths:type_name -> changewatch.v1.Path
+	49, // 55: changewatch.v1.ListPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 56: changewatch.v1.Path.state:type_name -> changewatch.v1.PathState
+	51, // 57: changewatch.v1.Path.old_route:type_name -> changewatch.v1.Route
+	51, // 58: changewatch.v1.Path.new_route:type_name -> changewatch.v1.Route
+	51, // 59: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
+	52, // 60: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
+	44, // 61: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
+	27, // 62: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
+	42, // 63: changewatch.v1.Path.labels:type_name -> changewatch.v1.Path.LabelsEntry
+	44, // 64: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
+	44, // 65: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	43, // 66: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
+	32, // 67: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	49, // 68: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 69: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	44, // 70: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	6,  // 71: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	31, // 72: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	32, // 73: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	33, // 74: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 75: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	44, // 76: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	6,  // 77: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	44, // 78: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	53, // 79: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	39, // 80: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	38, // 81: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
+	7,  // 82: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
+	1,  // 83: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
+	1,  // 84: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }
@@ -4116,7 +4189,7 @@ func file_changewatch_v1_event_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_event_proto_rawDesc), len(file_changewatch_v1_event_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,

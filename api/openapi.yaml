@@ -240,19 +240,19 @@ components:
             - "null"
           title: last_heard
           description: |-
-            Set if the paths only fell silent: the last hop that still answered on the first of them, and the next, which had.
-             The fault is between the two, or on the second's way back.
-        first_unheard:
-          type:
-            - string
-            - "null"
-          title: first_unheard
-        left:
-          type:
-            - boolean
-            - "null"
-          title: left
-          description: True if paths left its last end, and false if they moved onto it. Unset if that is not known.
+            Set if the paths only fell silent: the last hop that still answered on the first of them, and the next one or two, which had.
+             The fault is before the first of those, or on its way back.
+        unheard:
+          type: array
+          items:
+            type: string
+          title: unheard
+        movement:
+          oneOf:
+            - $ref: '#/components/schemas/changewatch.v1.Movement'
+            - type: "null"
+          title: movement
+          description: Unset in an alert that release 0.4.0 stored, and for a degradation.
       title: Cause
       additionalProperties: false
       description: Cause is the one happening that best explains an event's changes.
@@ -868,6 +868,14 @@ components:
             - "null"
           title: minutes_apart
           description: As in Impact.
+        off_cause:
+          type:
+            - integer
+            - "null"
+          title: off_cause
+          description: |-
+            Those that never crossed the router which is the guessed cause, if the inventory has that and they are over a tenth.
+             The guess is then wrong for them, as when the fault is inside a tunnel.
       title: Effect
       additionalProperties: false
       description: Effect is what one round of an event did to the reported paths that pass the request's filter.
@@ -2651,6 +2659,15 @@ components:
       title: Missed
       additionalProperties: false
       description: Missed sums up notices that will not be sent one by one.
+    changewatch.v1.Movement:
+      type: string
+      title: Movement
+      enum:
+        - MOVEMENT_UNSPECIFIED
+        - MOVEMENT_LEFT
+        - MOVEMENT_TOOK
+        - MOVEMENT_EITHER
+      description: Movement says what paths did at a cause's last end.
     changewatch.v1.Network:
       type: object
       properties:

@@ -42,13 +42,14 @@ A shard predicts 1,024, each for a run of its neighbours by number, so that labe
 A link that fails and one whose rival gets cheaper give the same traces. Marking every reroute unsure would have cost the share of definite answers, and told nothing. The place is sure, and the reason is not.
 So the words are "away from the link", and "on" is kept for paths that stopped there or a router's own word. The scorer's `misplaced` is unchanged, and still counts these.
 
-Silence between two other networks may be the farther one's way back, by any neighbour. It names no neighbour. Silence within one network, or just past our own router, keeps its neighbour: those replies nearly always share a way back.
+Silence between two other networks may be the farther one's way back, by any neighbour. It names no neighbour. On FRR the first rule missed its own case, since the far network's router answered from the peer's address. So the hop after it counts too. Silence within one network, or just past our own router, keeps its neighbour: those replies nearly always share a way back.
 The side is kept as a guess, so that no rule pages less or more.
 
 ## Delay and loss
 
 **A link behind the culprit.** In the minute of a fault's onset, a link whose probes all fell in the faulty part looks worse than the culprit. That is the guess for a healthy link that was named as sure.
-It did not come again: 24 runs with an onset at 48 and 52 s, and 19 with one from 40 to 57 s, blamed no second link. So the cure is tested on made-up reports only.
+It did not come again: 24 runs with an onset at 48 and 52 s, and 19 with one from 40 to 57 s, blamed no second link. But the demo did, in the minute in which a loss *ended*.
+A link behind one that was degraded in the last minute now waits a minute, unless it is worse than that was. Both cures are tested on made-up reports.
 
 | `degraded-links.yaml`, seeds 31000 to 31009 | Found of 100 | Placed | Healthy links blamed | Mean seconds |
 |---|---|---|---|---|
@@ -70,4 +71,4 @@ So both times are given with their distance, and only traces within 30 s make th
 
 - `last-router-rations` no longer reads "unreachable". But a replacement test found that the planner also gives such paths as `changed`, so the row stays.
 - `seen-repair-called-unseen` no longer says that the paths avoid the place. The mark is still set where they came back through it.
-- A black hole inside a tunnel can still be put "perhaps" at a router that only some of its paths cross.
+- A black hole inside a tunnel is still guessed to be at a router that only some of its paths cross. The headline now says so if the inventory has that router, but `report` keeps the guess as its row.

@@ -20,7 +20,8 @@ func (m *modest) DescribeEvent(ctx context.Context, req *api.DescribeEventReques
 		<-ctx.Done()
 	}
 	d, err := m.incident.DescribeEvent(ctx, req)
-	d.Event.Cause.Left, d.Event.Effect = new(true), &api.Effect{Harm: api.Harm_HARM_REROUTED, Paths: 9, Sampled: 9, AlreadyUnreachable: new(uint32(2))}
+	d.Event.Cause.Movement = api.Movement_MOVEMENT_LEFT.Enum()
+	d.Event.Effect = &api.Effect{Harm: api.Harm_HARM_REROUTED, Paths: 9, Sampled: 9, AlreadyUnreachable: new(uint32(2))}
 	return d, err
 }
 

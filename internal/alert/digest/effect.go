@@ -114,3 +114,14 @@ func (s Sample) UnreachableShare(paths uint32, weight func(route.Addr) float64) 
 	}
 	return broken / all
 }
+
+// Avoiding estimates how many of so many paths crossed none of some hops, before the round or in it.
+func (s Sample) Avoiding(paths uint32, hops []route.Addr) uint32 {
+	off, share := 0.0, s.shares(paths)
+	for i, m := range s {
+		if len(m.usual.Hops) > 0 && !slices.ContainsFunc(hops, m.usual.Crosses) && !slices.ContainsFunc(hops, m.new.Route.Crosses) {
+			off += share(&s[i])
+		}
+	}
+	return whole(off)
+}

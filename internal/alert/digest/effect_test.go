@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -26,5 +27,20 @@ func TestThoseWhoAreCutOffKeepTheirSpelling(t *testing.T) {
 	dir := Directory{Labels: func(route.Addr) map[string]string { return map[string]string{"customer": "AcmeBank"} }, Weight: func(route.Addr) float64 { return 1 }}
 	if hit := s.CutOff(1, dir); hit[0].GetName() != "customer=AcmeBank" {
 		t.Errorf("got %v", hit)
+	}
+}
+
+func TestAGuessThatManyPathsNeverCrossIsNoPlace(t *testing.T) {
+	by := func(first string) *api.Path {
+		return &api.Path{Destination: "240.0.9.1", OldRoute: hops(first+" 4.1 9.1", api.Stop_STOP_REACHED), NewRoute: hops(first, api.Stop_STOP_DARK)}
+	}
+	s, _ := Read([]*api.Path{by("1.1"), by("2.1"), by("3.1")})
+	router := parsed("2.1 3.1", 0).Hops
+	e := &api.Event{
+		Cause:  &api.Cause{Kind: api.CauseKind_CAUSE_KIND_ROUTER, Ends: []*api.Suspect{{Address: "240.0.3.1"}}},
+		Effect: &api.Effect{Paths: 660, Sampled: 660, Unreachable: 660, OffCause: new(s.Avoiding(660, router))},
+	}
+	if got, want := show.Where(e), "at a place that traces do not show, as in a tunnel: 220 of them never cross the best guess, router 240.0.3.1"; got != want {
+		t.Errorf("got %q", got)
 	}
 }

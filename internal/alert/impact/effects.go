@@ -16,6 +16,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/inventory"
 	"changewatch.dev/changewatch/internal/alert/recovery"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -121,7 +122,7 @@ func scaled(x *api.Effect, paths uint32) *api.Effect {
 	}
 	if paths != x.GetPaths() && x.GetPaths() > 0 {
 		out.Unreachable, out.Unknown, out.Measured = scale(x.GetUnreachable()), scale(x.GetUnknown()), min(x.GetMeasured(), paths)
-		for _, n := range []*uint32{out.Healed, out.AlreadyUnreachable, out.NeverAnswered} {
+		for _, n := range []*uint32{out.Healed, out.AlreadyUnreachable, out.NeverAnswered, out.OffCause} {
 			if n != nil {
 				*n = scale(*n)
 			}
@@ -206,6 +207,14 @@ func (d *Assessor) effectOf(sample digest.Sample, res *api.GetEventResponse) *ap
 	x := sample.EffectOf(res)
 	if x.Unreachable > 0 && x.Unreachable < x.Paths {
 		x.Hit = sample.CutOff(x.Paths, d.directory())
+	}
+	if c := res.GetEvent().GetCause(); c.GetKind() == api.CauseKind_CAUSE_KIND_ROUTER && !c.GetSure() && len(c.GetEnds()) > 0 && x.Unreachable > 0 {
+		inv := d.Annotator().Inventory // without which a router's other addresses are not known
+		if router := inv.Ports[inventory.AddrOf(c.GetEnds()[0])].Router; router != "" {
+			if off := sample.Avoiding(x.Paths, inv.Own(router)); off > x.Paths/10 {
+				x.OffCause = &off
+			}
+		}
 	}
 	return x
 }

@@ -81,11 +81,17 @@ func (t Territory) Locality(c *api.Cause) *api.Locality {
 }
 
 // mayBeOnTheWayBack reports whether replies stop between two other networks. The farther one picks its own way back, by any neighbour.
+// Its first router may answer from an address of the nearer one's, so the hop after that counts too.
 func (t Territory) mayBeOnTheWayBack(c *api.Cause) bool {
-	heard, _ := route.ParseAddr(c.GetLastHeard()) // both are silent if there are none
-	unheard, _ := route.ParseAddr(c.GetFirstUnheard())
-	near, far := t.OwnerOf(heard, unheard).AS, t.OwnerOf(unheard, route.Silent).AS
-	return near != far && near != 0 && far != 0 && !t.Ours(near) && !t.Ours(far)
+	ownerOf := func(address string) route.ASN {
+		hop, _ := route.ParseAddr(address) // which is silent if there is none
+		return t.OwnerOf(hop, route.Silent).AS
+	}
+	near := ownerOf(c.GetLastHeard())
+	return near != 0 && !t.Ours(near) && slices.ContainsFunc(c.GetUnheard(), func(hop string) bool {
+		far := ownerOf(hop)
+		return far != near && far != 0 && !t.Ours(far)
+	})
 }
 
 // sidesOf returns the owners of the two routers between which a cause lies.

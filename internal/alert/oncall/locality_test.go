@@ -142,13 +142,10 @@ func TestAnEventKeepsWhatRoutersSaidAtItsPlaceAndTime(t *testing.T) {
 
 func TestSilenceBetweenTwoOtherNetworksChargesNoNeighbour(t *testing.T) {
 	notes := newProvider(t).watcher.Annotator()
-	for hops, want := range map[[2]string]string{
-		{"70", "100"}: "not known whose it is: replies may be lost on the way back",
-		{"70", "71"}:  "at our border with peer AS2",
-		{"6", "70"}:   "at our border with peer AS2",
-	} {
+	const wayBack, peer = "not known whose it is: replies may be lost on the way back", "at our border with peer AS2"
+	for hops, want := range map[[3]string]string{{"70", "100", "101"}: wayBack, {"70", "71", "100"}: wayBack, {"70", "71", "72"}: peer, {"6", "70", "100"}: peer} {
 		c := causeOf("ROUTER <6 r70")
-		c.LastHeard, c.FirstUnheard = new("192.0.2."+hops[0]), new("192.0.2."+hops[1])
+		c.LastHeard, c.Unheard = new("192.0.2."+hops[0]), []string{"192.0.2." + hops[1], "192.0.2." + hops[2]}
 		l := notes.Locality(c)
 		if got := strings.TrimPrefix(show.Whose(l), "perhaps "); got != want || l.GetDirectionUnknown() != (l.GetNeighbour() == nil) {
 			t.Errorf("with silence between %v it is %q: %v", hops, got, l)

@@ -180,8 +180,8 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 	if why := Candidates(e); why != "" {
 		t.row("Why", why)
 	}
-	if c := e.GetCause(); c.GetLastHeard() != "" {
-		t.row("Replies stop", "after "+c.GetLastHeard()+": the fault is on the way on to "+c.GetFirstUnheard()+", or on the way back from there")
+	if c := e.GetCause(); len(c.GetUnheard()) > 0 {
+		t.row("Replies stop", "after "+c.GetLastHeard()+": the fault is on the way on to "+c.GetUnheard()[0]+", or on the way back from there")
 	}
 	for i, m := range e.GetRouterMessages() {
 		t.row(either(i == 0, "Routers said", ""), RouterMessage(m))

@@ -66,13 +66,13 @@ func TestASampleDoesNotSayThatAllAreBack(t *testing.T) {
 func TestOnlyEvidenceOfAFaultPutsOneAtAPlace(t *testing.T) {
 	const link = "the link between 192.0.2.1 (core1) and 192.0.2.2"
 	for want, edit := range map[string]func(*api.Event){
-		"away from " + link:  func(e *api.Event) { e.Cause.Left = new(true) },
-		"onto " + link:       func(e *api.Event) { e.Cause.Left = new(false) },
+		"away from " + link:  func(e *api.Event) { e.Cause.Movement = api.Movement_MOVEMENT_LEFT.Enum() },
+		"onto " + link:       func(e *api.Event) { e.Cause.Movement = api.Movement_MOVEMENT_TOOK.Enum() },
 		"to or from " + link: func(*api.Event) {},
-		"on " + link:         func(e *api.Event) { e.Cause.Left, e.RouterMessages = new(true), []*api.RouterMessage{{}} },
+		"on " + link:         func(e *api.Event) { e.RouterMessages = []*api.RouterMessage{{}} },
 	} {
 		e := flap()
-		e.Effect = &api.Effect{Harm: api.Harm_HARM_REROUTED, Paths: 500}
+		e.Cause.Movement, e.Effect = api.Movement_MOVEMENT_EITHER.Enum(), &api.Effect{Harm: api.Harm_HARM_REROUTED, Paths: 500}
 		if edit(e); Where(e) != want {
 			t.Errorf("got %q, want %q", Where(e), want)
 		}

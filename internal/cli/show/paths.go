@@ -78,9 +78,16 @@ func Path(w io.Writer, p *api.Path) {
 	writePath(w, p, cmp.Or(api.Name(p.GetState()), api.Name(p.GetStaleness()), "current"))
 }
 
-// Unreturned writes a path that is not known to be back: on another route, or not known and why.
+// Unreturned writes a path that is not known to be back, with its state in the event that moved it, if any, and why it is not probed, if so.
 func Unreturned(w io.Writer, p *api.Path) {
-	writePath(w, p, either(p.GetCurrent(), "on another route", "not known: "+cmp.Or(staleness[p.GetStaleness()], "it has yet to be traced")))
+	state, why := api.Name(p.GetState()), p.GetStaleness()
+	switch {
+	case why != 0 && why != api.Staleness_STALENESS_SUSPECTED && why != api.Staleness_STALENESS_DOUBTED:
+		state = join(", ", state, "not known: "+staleness[why])
+	case state == "":
+		state = either(p.GetCurrent(), "on another route", "not known: it has yet to be traced")
+	}
+	writePath(w, p, state)
 }
 
 func writePath(w io.Writer, p *api.Path, state string) {

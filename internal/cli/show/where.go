@@ -9,11 +9,18 @@ import (
 
 // Where names an event's cause, and says so if that is a guess. It is empty if there is neither a cause nor a suspect.
 func Where(e *api.Event) string {
-	text := place(e)
+	text, x := place(e), e.GetEffect()
+	if n := x.GetOffCause(); n > 0 && len(e.GetCause().GetEnds()) > 0 && cmp.Or(x.GetRound(), e.GetRound()) == e.GetRound() {
+		return "at a place that traces do not show, as in a tunnel: " + estimate(n, x.GetSampled(), x.GetPaths()) + " of them never cross the best guess, router " + address(e.GetCause().GetEnds()[0])
+	}
 	if text == "" || e.GetCause() == nil || e.GetCause().GetSure() {
 		return text
 	}
 	return "perhaps " + text
+}
+
+var movements = map[api.Movement]string{
+	api.Movement_MOVEMENT_LEFT: "away from ", api.Movement_MOVEMENT_TOOK: "onto ", api.Movement_MOVEMENT_EITHER: "to or from ",
 }
 
 func place(e *api.Event) string {
@@ -21,8 +28,7 @@ func place(e *api.Event) string {
 	ends, ases := c.GetEnds(), c.GetAsns()
 	on, at := "on ", "at "
 	if onlyMoved(e) {
-		on = either(c.Left == nil, "to or from ", either(c.GetLeft(), "away from ", "onto "))
-		at = on
+		on, at = movements[c.GetMovement()], movements[c.GetMovement()]
 	}
 	switch kind := c.GetKind(); {
 	case kind == api.CauseKind_CAUSE_KIND_LINK && len(ends) > 0:
@@ -42,15 +48,15 @@ func place(e *api.Event) string {
 // onlyMoved reports whether nothing shows a fault at an event's place: no path was seen to stop there, and no router spoke of it.
 func onlyMoved(e *api.Event) bool {
 	x := e.GetEffect()
-	return x != nil && e.GetCause() != nil && x.GetUnreachable()+x.GetHealed() == 0 && e.GetCause().LastHeard == nil && len(e.GetRouterMessages()) == 0
+	return x != nil && e.GetCause().GetMovement() != 0 && x.GetUnreachable()+x.GetHealed() == 0 && e.GetCause().LastHeard == nil && len(e.GetRouterMessages()) == 0
 }
 
 // Candidates says what would have moved paths so, if nothing shows a fault at the event's place.
 func Candidates(e *api.Event) string {
 	switch c := e.GetCause(); {
-	case !onlyMoved(e) || c.Left == nil || c.GetKind() == api.CauseKind_CAUSE_KIND_ORIGIN || c.GetKind() == api.CauseKind_CAUSE_KIND_BALANCER:
+	case !onlyMoved(e) || c.GetMovement() == api.Movement_MOVEMENT_EITHER || c.GetKind() == api.CauseKind_CAUSE_KIND_ORIGIN || c.GetKind() == api.CauseKind_CAUSE_KIND_BALANCER:
 		return ""
-	case c.GetLeft():
+	case c.GetMovement() == api.Movement_MOVEMENT_LEFT:
 		return "that place, or a router at it, failed or was drained; or another way became better"
 	}
 	return "that place is new or became better; or the old way failed or was drained"

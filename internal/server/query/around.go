@@ -5,6 +5,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
@@ -28,13 +29,20 @@ func surround(e *api.Event, first event.Sighting) {
 
 // directed says of a cause, which may be nil, whether paths left it or took it.
 func directed(c *api.Cause, leads []event.Lead, first event.Sighting) *api.Cause {
+	if c == nil {
+		return nil
+	}
+	var hop route.Addr
 	if ends := c.GetEnds(); len(ends) > 0 {
-		hop, _ := route.ParseAddr(ends[len(ends)-1].GetAddress()) // it has just been spelt
-		if was := first.Old.Crosses(hop); was != first.New.Crosses(hop) {
-			c.Left = &was
-		} else if slices.ContainsFunc(leads, func(l event.Lead) bool { return l.Hop == hop && !l.Hole }) {
-			c.Left = new(true)
-		}
+		hop, _ = route.ParseAddr(ends[len(ends)-1].GetAddress()) // it has just been spelt
+	}
+	c.Movement = api.Movement_MOVEMENT_EITHER.Enum()
+	switch was, is := first.Old.Crosses(hop), first.New.Crosses(hop); {
+	case !hop.Answers():
+	case is && !was:
+		c.Movement = api.Movement_MOVEMENT_TOOK.Enum()
+	case was && !is, slices.ContainsFunc(leads, func(l event.Lead) bool { return l.Hop == hop && !l.Hole }):
+		c.Movement = api.Movement_MOVEMENT_LEFT.Enum()
 	}
 	return c
 }
@@ -46,10 +54,10 @@ func silence(e *api.Event, first event.Sighting) {
 	if first.New.Stop != route.Dark || !heard.Answers() || at < 0 {
 		return
 	}
-	rest := append(slices.Clip(first.Old.Hops[at+1:]), first.Dest)
-	unheard := rest[slices.IndexFunc(rest, route.Addr.Answers)]
+	rest := slices.Concat(first.Old.Hops[at+1:], []route.Addr{first.Dest})
+	rest = slices.Compact(slices.DeleteFunc(rest, func(hop route.Addr) bool { return !hop.Answers() }))
 	for _, c := range causesOf(e) {
-		c.LastHeard, c.FirstUnheard = new(heard.String()), new(unheard.String())
+		c.LastHeard, c.Unheard = new(heard.String()), wire.Addrs(rest[:min(len(rest), 2)])
 	}
 }
 

@@ -3,6 +3,7 @@ import { asName, count, lasted, number, percent, period, short, stateNames, stat
 import {
   CauseKind,
   Harm,
+  Movement,
   type Description,
   type Effect,
   type Event,
@@ -47,12 +48,19 @@ const causeNames: Record<CauseKind, string> = {
   [CauseKind.BALANCER]: "An equal-cost set changed at",
 };
 
+const movements: Record<Movement, string> = {
+  [Movement.UNSPECIFIED]: "",
+  [Movement.LEFT]: "Moved off:",
+  [Movement.TOOK]: "Moved onto:",
+  [Movement.EITHER]: "Moved off or onto:",
+};
+
 /** The cause, or failing that the likeliest suspect. */
 export function Where({ event, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
   const { cause, suspects, locality, effect } = event;
   // Paths leave a link that has failed just as they do one whose rival has become better.
   const onlyMoved = effect && !effect.unreachable && !effect.healed && !cause?.lastHeard && !event.routerMessages.length;
-  const way = onlyMoved && cause?.left !== undefined && (cause.left ? "Moved off:" : "Moved onto:");
+  const way = onlyMoved && movements[cause?.movement ?? Movement.UNSPECIFIED];
   const kind = cause?.kind ?? CauseKind.UNSPECIFIED;
   const ends = cause ? cause.ends : suspects.slice(0, 1);
   const networks = [...new Set(cause?.asns.length ? cause.asns : ends.map((s) => s.asn))].filter(Boolean).map(asName);
@@ -68,6 +76,9 @@ export function Where({ event, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
   return (
     <span class="suspects">
       <Whose locality={locality} />{" "}
+      {!!effect?.offCause && (
+        <Badge tone="warn">cannot tell: {roughly(effect.sampled < effect.paths, effect.offCause)} paths never cross</Badge>
+      )}{" "}
       {cause && !cause.sure && (
         <Badge tone="plain" title="The evidence leaves other places likely">
           unsure
