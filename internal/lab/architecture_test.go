@@ -17,7 +17,7 @@ const module = "changewatch.dev/changewatch/"
 
 // deciders take inputs and a time, and return decisions. That is what lets the lab run the very code that servers do.
 var deciders = []string{
-	"plan", "plan/atlas", "plan/audit", "plan/belief", "plan/cause", "plan/locate", "plan/pace", "plan/pool", "plan/routes", "plan/watch",
+	"plan", "plan/alike", "plan/atlas", "plan/audit", "plan/belief", "plan/cause", "plan/locate", "plan/pace", "plan/pool", "plan/routes", "plan/watch",
 	"prober/lease", "prober/probe", "quality", "quality/meter", "route", "route/detour", "server/lead",
 	"store/catalog", "store/event", "store/ledger", "store/routeset", "store/shard",
 }

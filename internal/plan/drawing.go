@@ -68,4 +68,7 @@ func (p *Planner) redraw(now route.Time) {
 		p.term.Worked(uint64(p.drawn.paths))
 	}
 	p.term.Atlas, p.term.DrawnPaths = p.drawn.atlas, p.drawn.paths
+	if p.term.Atlas.Refine(p.mail.sortings.Pooled, p.term.Pause) {
+		p.term.Worked(uint64(p.term.Table.Dests() / 4))
+	}
 }

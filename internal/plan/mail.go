@@ -3,6 +3,7 @@ package plan
 import (
 	"time"
 
+	"changewatch.dev/changewatch/internal/plan/alike"
 	"changewatch.dev/changewatch/internal/plan/locate"
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/plan/term"
@@ -20,7 +21,8 @@ type mail struct {
 	// tallied holds the events whose size this pool has been told.
 	tallied map[event.ID]bool
 	// early holds the bulletins on sites that the catalog has not brought yet.
-	early []earlyBulletin
+	early    []earlyBulletin
+	sortings alike.Shard
 }
 
 type earlyBulletin struct {
@@ -49,6 +51,7 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 	r := p.term.Outbox
 	p.term.Outbox, m.number = pool.Report{}, m.number+1
 	r.Shard, r.Planner, r.Number, r.Heard = p.term.Shard, uint64(p.cfg.FirstOrder), m.number, m.cursor
+	r.Sortings = m.sortings.Offer(p.term.Atlas.Sorting())
 	p.spend.ReportLoads(now, &r)
 	for _, v := range p.scene.Vantages() {
 		if !v.Offline() && v.Budget() > 0 {
@@ -85,7 +88,9 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 func (p *Planner) Hear(now route.Time, sent *pool.Report, news *pool.News) {
 	m := &p.mail
 	if m.unheard, p.term.PoolAway = nil, news == nil && sent != nil; news == nil {
-		m.unheard = sent
+		if m.unheard = sent; sent != nil {
+			sent.Sortings.Sorting = nil // its bulk may be why, and the pool will ask again
+		}
 		return
 	}
 	p.triage.NoteNews(now)
@@ -94,6 +99,7 @@ func (p *Planner) Hear(now route.Time, sent *pool.Report, news *pool.News) {
 		clear(m.tallied)
 	}
 	m.cursor = news.Cursor
+	m.sortings.Hear(news.Sortings)
 	p.spend.DivideCap(sent, news)
 	for _, b := range news.Bulletins {
 		p.read(now, b, now)

@@ -111,7 +111,7 @@ func Draw(table *routeset.Table, sets []*routeset.Set, asOf func(route.Addr) rou
 			}
 		}
 	}
-	a.classify(trees[:min(len(trees), signers)], pause)
+	a.classify(trees, pause)
 	return a
 }
 

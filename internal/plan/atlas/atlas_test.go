@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"changewatch.dev/changewatch/internal/plan/alike"
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/routetest"
@@ -52,8 +53,11 @@ func TestAnOriginsDestinationsAreClassedByTheirASPaths(t *testing.T) {
 	if a.Class(dest(91)) != a.Class(dest(93)) || a.Class(dest(91)) == a.Class(dest(92)) || a.Class(dest(91)).Origin != a.Class(dest(92)).Origin {
 		t.Errorf("the classes are %v, %v and %v", a.Class(dest(91)), a.Class(dest(92)), a.Class(dest(93)))
 	}
-	if got := a.Providers(a.Class(dest(81)).Origin); !slices.Equal(got, []route.ASN{3, 2, 8}) {
-		t.Errorf("the providers of AS 8 are %v", got)
+	up := func(as route.ASN, length int) alike.Upstream { return alike.UpstreamOf(0, as, length) }
+	for d, want := range map[byte][]alike.Upstream{81: {up(2, 2), up(3, 1), up(8, 0)}, 91: {up(2, 2), up(3, 1), up(9, 0)}, 92: {up(2, 2), up(4, 1), up(9, 0)}} {
+		if got := a.Upstreams(a.Class(dest(d))); !slices.Equal(got, want) {
+			t.Errorf("the upstreams of %d are %v, want %v", d, got, want)
+		}
 	}
 	if late := dest(94); a.Class(late).Origin.AS() != 9 {
 		t.Errorf("a destination that came later is of %v", a.Class(late))
@@ -109,5 +113,28 @@ func TestAHopVariesOnlyBehindAForkAndOnlyForAWhile(t *testing.T) {
 	}
 	if forks.Forget(route.Time(1).Add(time.Hour), time.Minute); forks.Varies(r, 2) {
 		t.Error("the fork is remembered for ever")
+	}
+}
+
+func TestAnotherShardsRoutesDivideAClass(t *testing.T) {
+	a, dest := draw()
+	// The other shard numbers the destinations in another order, and reaches 93 by AS 5.
+	table := routeset.NewTable()
+	set := routeset.New(table)
+	for _, r := range []route.Route{via(13, 23, 31, 92), via(13, 23, 31, 91), via(13, 23, 51, 93)} {
+		set.Put(table.AddDest(r.Hops[3]), r, 1, routeset.Probed)
+	}
+	set.Refreeze()
+	// It alone makes the pool's sorting, so 91 and 92 are told apart only by the shard's own.
+	pooled := atlas.Draw(table, []*routeset.Set{set}, asOf, func() {}).Sorting()
+	if !a.Refine(pooled, func() {}) || a.Refine(pooled, func() {}) || a.Refine(nil, func() {}) {
+		t.Error("the pool's sorting is not news exactly once")
+	}
+	if x, y, z := a.Class(dest(91)), a.Class(dest(92)), a.Class(dest(93)); x == y || x == z || y == z {
+		t.Errorf("the classes are %v, %v and %v", x, y, z)
+	}
+	has := func(d byte) bool { return slices.Contains(a.Upstreams(a.Class(dest(d))), alike.UpstreamOf(0, 5, 1)) }
+	if !has(93) || has(91) {
+		t.Error("AS 5 is not above 93 alone")
 	}
 }

@@ -2,11 +2,11 @@ package atlas
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"net/netip"
 	"slices"
 	"sort"
 
+	"changewatch.dev/changewatch/internal/plan/alike"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -42,27 +42,17 @@ type Class struct {
 }
 
 type classes struct {
-	class     []Class // by Dest
-	dests     map[Origin][]routeset.Dest
-	providers map[Origin][]route.ASN
-	sorted    []routeset.Dest // by address, once a prefix has been asked for
-}
-
-// signature has a byte of hash for the AS path from each of a few vantage points.
-type signature uint64
-
-const signers = 8
-
-// differences counts the vantage points at which two signatures differ.
-func (s signature) differences(o signature) int {
-	x := uint64(s ^ o)
-	x |= x >> 4
-	x |= x >> 2
-	return bits.OnesCount64((x | x>>1) & 0x0101010101010101)
+	class  []Class // by Dest
+	dests  map[Origin][]routeset.Dest
+	sorted []routeset.Dest // by address, once a prefix has been asked for
+	// own is how the shard's routes divide the origins. The classes also follow pooled, if that is set.
+	own, pooled *alike.Sorting
+	// parts has each destination's in those two.
+	parts [][2]uint8
 }
 
 func (a *Atlas) classify(trees []*routeset.Tree, pause func()) {
-	a.class, a.dests, a.providers = make([]Class, a.table.Dests()), map[Origin][]routeset.Dest{}, map[Origin][]route.ASN{}
+	a.class, a.dests = make([]Class, a.table.Dests()), map[Origin][]routeset.Dest{}
 	for d := range routeset.Dest(len(a.class)) {
 		addr := a.table.Addr(d)
 		o := OriginOf(addr, a.asOf(addr))
@@ -70,48 +60,71 @@ func (a *Atlas) classify(trees []*routeset.Tree, pause func()) {
 			pause()
 		}
 	}
-	signatures := make([]signature, len(a.class))
-	for i, t := range trees {
-		a.sign(t, 8*i, signatures, pause)
+	var sortings []*alike.Sorting
+	s := a.newSorter()
+	for _, t := range trees {
+		if t.Paths() > 0 {
+			sortings = append(sortings, s.sort(t, pause))
+		}
 	}
-	// With enough vantage points, one that differs is a stale import more often than a policy.
-	slack := len(trees) / signers
+	for m := alike.Merge(sortings); a.own == nil; pause() {
+		a.own = m.Step(8 * nodesAtOnce)
+	}
+	a.divide(pause)
+}
+
+// Sorting returns how the shard's own routes divide the origins, or nil if the atlas is blank.
+func (a *Atlas) Sorting() *alike.Sorting { return a.own }
+
+// Refine divides the classes by all shards' sorting too, which may be nil. It reports whether that was news.
+// The shard's own always counts, since the pool's may be from before its latest routes.
+func (a *Atlas) Refine(pooled *alike.Sorting, pause func()) bool {
+	if a.own == nil || pooled == nil || pooled.ID() == a.pooled.ID() {
+		return false
+	}
+	a.pooled = pooled
+	a.divide(pause)
+	return true
+}
+
+func (a *Atlas) divide(pause func()) {
+	parts := make([][2]uint8, len(a.class))
+	a.spell(a.own, func(d routeset.Dest, part uint8) { parts[d][0] = part }, pause)
+	if a.pooled != nil {
+		a.spell(a.pooled, func(d routeset.Dest, part uint8) { parts[d][1] = part }, pause)
+	}
+	a.parts = parts
 	var firsts []routeset.Dest
+	done := 0
 	for _, dests := range a.dests {
 		firsts = firsts[:0]
-		pause()
 		for _, d := range dests {
-			i := slices.IndexFunc(firsts, func(first routeset.Dest) bool { return signatures[d].differences(signatures[first]) <= slack })
+			i := slices.IndexFunc(firsts, func(first routeset.Dest) bool { return parts[first] == parts[d] })
 			if i < 0 {
 				i, firsts = len(firsts), append(firsts, d)
 			}
 			a.class[d].Alike = firsts[i]
 		}
-	}
-}
-
-// sign hashes each path's ASes, short of its origin, whose routers may or may not show.
-func (a *Atlas) sign(t *routeset.Tree, shift int, signatures []signature, pause func()) {
-	type prefix struct {
-		last          route.ASN
-		before, whole uint32
-	}
-	prefixes := make([]prefix, t.Nodes())
-	for n := routeset.Node(1); int(n) < t.Nodes(); n++ {
-		p := prefixes[t.Parent(n)]
-		if as := a.hop(t.HopID(n)).as; as != 0 && as != p.last {
-			p = prefix{as, p.whole, (p.whole ^ uint32(as)) * 0x9e3779b1}
-		}
-		if prefixes[n] = p; n%nodesAtOnce == 0 {
+		if done++; done%(nodesAtOnce/4) == 0 {
 			pause()
 		}
 	}
-	for pos := range routeset.Pos(t.Paths()) {
-		p, d := prefixes[t.Leaf(pos)], t.Dest(pos)
-		if p.last == a.class[d].Origin.AS() {
-			p.whole = p.before
+}
+
+// spell gives the part of each destination that a sorting lists.
+func (a *Atlas) spell(s *alike.Sorting, found func(routeset.Dest, uint8), pause func()) {
+	for n, split := range s.Splits {
+		if len(split.Apart) == 0 {
+			continue
 		}
-		if signatures[d] |= signature(p.whole>>24) << shift; pos%nodesAtOnce == 0 {
+		parts := make(map[alike.Name]uint8, len(split.Apart))
+		for _, e := range split.Apart {
+			parts[e.Name()] = e.Part()
+		}
+		for _, d := range a.dests[Origin(split.Origin)] {
+			found(d, parts[alike.NameOf(a.table.Addr(d))])
+		}
+		if n%(nodesAtOnce/16) == 0 {
 			pause()
 		}
 	}
@@ -129,33 +142,20 @@ func (a *Atlas) Class(d routeset.Dest) Class {
 // Dests returns an origin's destinations in order. The result is read-only.
 func (a *Atlas) Dests(o Origin) []routeset.Dest { return a.dests[o] }
 
-// Providers returns the last few ASes by which stored routes reach an origin. The result is read-only.
-func (a *Atlas) Providers(o Origin) []route.ASN {
-	const depth, most = 2, 6
-	found, known := a.providers[o]
-	if known || len(a.dests[o]) == 0 {
-		return found
+// Upstreams returns the ASes from which stored routes descend to a class, in any shard, and its origin.
+func (a *Atlas) Upstreams(c Class) []alike.Upstream {
+	var above []alike.Upstream
+	if int(c.Alike) < len(a.parts) {
+		parts := a.parts[c.Alike]
+		above = slices.Concat(a.own.Of(uint64(c.Origin)).Over(parts[0]), a.pooled.Of(uint64(c.Origin)).Over(parts[1]))
 	}
-	for i, set := range a.sets[:min(len(a.sets), signers)] {
-		t := set.Tree()
-		pos, ok := t.Pos(a.dests[o][i%len(a.dests[o])])
-		if !ok {
-			continue
-		}
-		last, up := o.AS(), 0
-		for n := t.Leaf(pos); n != 0 && up < depth; n = t.Parent(n) {
-			if as := a.hop(t.HopID(n)).as; as != 0 && as != last {
-				if last, up = as, up+1; len(found) < most && !slices.Contains(found, as) {
-					found = append(found, as)
-				}
-			}
-		}
+	for i, u := range above {
+		above[i] = u.Anyone()
 	}
-	if o.AS() != 0 {
-		found = append(found, o.AS()) // it may be a provider itself
+	if as := c.Origin.AS(); as != 0 {
+		above = append(above, alike.UpstreamOf(0, as, 0)) // it may be a provider itself
 	}
-	a.providers[o] = found
-	return found
+	return alike.Tidy(above)
 }
 
 // In returns the destinations in a prefix. The result is read-only.

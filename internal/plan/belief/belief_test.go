@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"changewatch.dev/changewatch/internal/plan/alike"
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/belief"
 	"changewatch.dev/changewatch/internal/route"
@@ -26,7 +27,9 @@ type site struct {
 }
 
 func newSite(seed uint64) site {
-	word := belief.NewWord(func(o atlas.Origin) []route.ASN { return []route.ASN{route.ASN(1000 + (o-1)/10)} })
+	word := belief.NewWord(func(c atlas.Class) []alike.Upstream {
+		return []alike.Upstream{alike.UpstreamOf(0, route.ASN(1000+(c.Origin-1)/10), 1)}
+	})
 	return site{belief.New(word, belief.Count{}), rand.New(rand.NewPCG(seed, 0))}
 }
 
@@ -122,5 +125,52 @@ func TestTheNearestSampleIsTheWitness(t *testing.T) {
 		if w, _ := s.Witness(s.row(asked), asked.class()); w.Nearness != step.Nearness {
 			t.Errorf("after a sample of %v the witness is of nearness %d, want %d", step.path, w.Nearness, step.Nearness)
 		}
+	}
+}
+
+// A peering moves the classes that the peer reaches within two ASes. Each has providers of its own, and few are sampled.
+func TestAnUnsampledClassIsJudgedByTheASesAboveIt(t *testing.T) {
+	const classes, peer = 4000, 7
+	above := func(c atlas.Class) []alike.Upstream {
+		n := int(c.Alike)
+		return []alike.Upstream{alike.UpstreamOf(0, route.ASN(peer+n%2), 1+n/2%3), alike.UpstreamOf(0, route.ASN(100+n/7), 1)}
+	}
+	moved := func(n int) bool { return n%2 == 0 && n/2%3 < 2 }
+	// Two classes share each origin, and go different ways as often as not.
+	class := func(n int) atlas.Class { return atlas.Class{Origin: atlas.Origin(1 + n/2), Alike: routeset.Dest(n)} }
+	word := belief.NewWord(above)
+	m := belief.New(word, belief.Count{})
+	order := rand.New(rand.NewPCG(1, 0)).Perm(classes)
+	for _, n := range order[:classes/2] {
+		m.Add(belief.Sample{Row: m.Row(1, 1), Class: class(n), Moved: moved(n), Fair: true})
+		word.Refresh()
+	}
+	affected, found := 0, 0
+	for _, n := range order[classes/2:] {
+		chance := m.Estimate(m.Row(1, 1), class(n)).Chance
+		if !moved(n) && chance > 0.5 {
+			t.Errorf("class %d has stayed, and has a chance of %.2f", n, chance)
+		}
+		if moved(n) {
+			if affected++; chance >= 0.95 {
+				found++
+			}
+		}
+	}
+	if 10*found < 9*affected {
+		t.Errorf("of %d unsampled classes that moved, %d are found", affected, found)
+	}
+}
+
+// A core hop may be a site although only one source's paths move there. The others' stays say nothing of their destinations.
+func TestStaysFromASourceWithOnlyStrayMovesAreNoWitness(t *testing.T) {
+	s := newSite(1)
+	for origin := range origins {
+		p := path{source: 1, leg: 1, origin: origin}
+		s.Add(belief.Sample{Row: s.row(p), Class: p.class(), Moved: origin == 0, Fair: true})
+	}
+	asked := path{source: 2, leg: 2, origin: origins - 1}
+	if w, count := s.Witness(s.row(asked), asked.class()); count.Total() > 0 {
+		t.Errorf("its witness is %v, with %v", w, count)
 	}
 }

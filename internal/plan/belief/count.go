@@ -64,6 +64,9 @@ func (c Count) roughLean() lean {
 	return mostlyStayed
 }
 
+// moves reports whether more have moved than stale imports would explain.
+func (c Count) moves() bool { return c.Moved > 0 && c.lean() != stayedSurely }
+
 func (c Count) lean() lean {
 	// One sample in fifty is a stale import's, and says nothing of its cell.
 	const many, stray = 7, 50

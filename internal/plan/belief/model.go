@@ -46,6 +46,8 @@ var mistrust = [nearnesses]float64{SameProvider: 0.9, SameOrigin: 0.5, RoutedAli
 type Witness struct {
 	Nearness Nearness
 	lean     lean
+	// rank is what the ASes above the class say, where it has no sample of its own.
+	rank rank
 }
 
 // standing is all the evidence on a path, reduced to its kind.
@@ -54,10 +56,17 @@ type standing struct {
 	leg, source lean
 }
 
+// key is a standing in a form that is quick to look up.
+type key uint32
+
+func (s standing) key() key {
+	return key(s.Nearness)<<24 | key(s.lean)<<16 | key(s.rank)<<8 | key(s.leg)<<4 | key(s.source)
+}
+
 type leg struct {
 	Count
 	// records holds its own record under each standing: a hash may split one leg while the others move whole.
-	records map[standing]Count
+	records map[key]Count
 }
 
 // Row is the paths that share a source and a leg.
@@ -103,7 +112,7 @@ type Model struct {
 	cells   map[cellKey]Count
 	sampled map[atlas.Origin]bool
 	// judged holds the chance of each standing, as of a version.
-	judged   map[standing]float64
+	judged   map[key]float64
 	judgedAt int
 	record
 }
@@ -115,19 +124,20 @@ type record struct {
 	// surprises counts those that went against their witness, and expected how many would have if it meant nothing.
 	surprises, expected [nearnesses]float64
 	byWitness           [nearnesses][leans]Count
+	byRank              map[key]Count
 	// byLeg and bySource leave the other part of a standing out.
-	byLeg, bySource, byStanding map[standing]Count
+	byLeg, bySource, byStanding map[key]Count
 }
 
 func newRecord(first Count) record {
-	return record{fresh: first, byLeg: map[standing]Count{}, bySource: map[standing]Count{}, byStanding: map[standing]Count{}}
+	return record{fresh: first, byRank: map[key]Count{}, byLeg: map[key]Count{}, bySource: map[key]Count{}, byStanding: map[key]Count{}}
 }
 
 // New returns a model that starts from some fair samples of the whole site.
 func New(word *Word, first Count) *Model {
 	return &Model{
 		word: word, version: 1, rows: map[rowKey]*Row{}, legs: map[Leg]*leg{}, sources: map[Source]*Count{}, cells: map[cellKey]Count{},
-		sampled: map[atlas.Origin]bool{}, judged: map[standing]float64{}, record: newRecord(first),
+		sampled: map[atlas.Origin]bool{}, judged: map[key]float64{}, record: newRecord(first),
 	}
 }
 
@@ -158,21 +168,29 @@ func (m *Model) Witness(r *Row, c atlas.Class) (Witness, Count) {
 	if r.leg.Total() > 0 && m.sampled[c.Origin] && m.cells[cellsOf(r, c)[2]].Total() > 0 {
 		for _, key := range cellsOf(r, c) {
 			if count := m.cells[key]; count.Total() > 0 {
-				return Witness{key.nearness, count.roughLean()}, count
+				return m.witness(key.nearness, count, c), count
 			}
 		}
 	}
 	origin := m.word.origins[c.Origin]
 	if origin.Total() == 0 {
-		if m.fresh.Stayed == 0 {
-			return Witness{}, Count{} // where all move, providers explain nothing, and are costly to look up
-		}
-		return Witness{SameProvider, m.word.cone(c.Origin)}, Count{}
+		return m.witness(SameProvider, Count{}, c), Count{}
 	}
-	if alike := m.word.alike[c]; alike.Total() > 0 {
-		return Witness{RoutedAlike, alike.roughLean()}, alike
+	if alike := m.word.alike[c.Alike]; alike.Total() > 0 {
+		return m.witness(RoutedAlike, alike, c), alike
 	}
-	return Witness{SameOrigin, origin.roughLean()}, origin
+	return m.witness(SameOrigin, origin, c), origin
+}
+
+func (m *Model) witness(n Nearness, count Count, c atlas.Class) Witness {
+	w := Witness{Nearness: n, lean: count.roughLean()}
+	// Where all move, or an origin's classes move together, the cones explain nothing and are costly to look up.
+	const divided = 8
+	sibling := n == SameOrigin || n == SameLegAndOrigin
+	if n == SameProvider && m.fresh.Stayed > 0 || sibling && m.surprises[SameOrigin]+m.surprises[SameLegAndOrigin] >= divided {
+		w.rank = m.word.rank(c)
+	}
+	return w
 }
 
 // Rate returns the share of the site's cells that have moved.
@@ -205,7 +223,7 @@ func (m *Model) Add(s Sample) {
 		r.source.Add(s.Moved)
 	}
 	// A stay speaks of its destination only where others do move.
-	if s.Moved || r.leg.Moved > 0 && r.source.Moved > 0 || r.leg.Total() < 3 && r.source.Moved > 0 || len(m.sources) == 1 && m.fresh.Moved > 0 && r.leg.Total() < 3 {
+	if s.Moved || (r.leg.moves() || r.leg.Total() < 3) && r.source.moves() || len(m.sources) == 1 && m.fresh.Moved > 0 && r.leg.Total() < 3 {
 		m.word.add(s.Class, s.Moved)
 	}
 	for _, key := range cellsOf(r, s.Class) {
@@ -229,13 +247,14 @@ func (m *Model) score(r *Row, w Witness, count Count, moved, against bool) {
 	}
 	s := standing{w, r.leg.lean(), r.source.lean()}
 	m.byWitness[w.Nearness][w.lean].Add(moved)
-	bump(m.byLeg, standing{Witness: w, leg: s.leg}, moved)
-	bump(m.bySource, standing{Witness: w, source: s.source}, moved)
-	bump(m.byStanding, s, moved)
+	bump(m.byRank, standing{Witness: w}.key(), moved)
+	bump(m.byLeg, standing{Witness: w, leg: s.leg}.key(), moved)
+	bump(m.bySource, standing{Witness: w, source: s.source}.key(), moved)
+	bump(m.byStanding, s.key(), moved)
 	if r.leg.records == nil {
-		r.leg.records = map[standing]Count{}
+		r.leg.records = map[key]Count{}
 	}
-	bump(r.leg.records, s, moved)
+	bump(r.leg.records, s.key(), moved)
 }
 
 // Estimate is a belief about one path.
@@ -257,13 +276,13 @@ func (m *Model) Estimate(r *Row, c atlas.Class) Estimate {
 		m.judgedAt = m.version
 		clear(m.judged)
 	}
-	chance, known := m.judged[s]
+	chance, known := m.judged[s.key()]
 	if !known {
 		chance = m.judge(s)
-		m.judged[s] = chance
+		m.judged[s.key()] = chance
 	}
-	own := r.leg.records[s]
-	e := Estimate{Chance: own.Rate(chance, 8), Like: m.byWitness[w.Nearness][w.lean].Total() + m.fresh.Total()/4, OnLeg: own.Total()}
+	own := r.leg.records[s.key()]
+	e := Estimate{Chance: own.Rate(chance, 8), Like: m.ranked(w, w.rank).Total() + m.fresh.Total()/4, OnLeg: own.Total()}
 	r.last.version, r.last.witness, r.last.Estimate = m.version, w, e
 	return e
 }
@@ -273,14 +292,23 @@ func (m *Model) judge(s standing) float64 {
 	w, doubt := s.Witness, m.mistrust(s.Nearness)
 	like := m.byWitness[w.Nearness][w.lean]
 	p := like.Rate(typical[w.lean].Rate(m.Rate(), doubt/(1-doubt)), 8)
+	if w.rank != 0 {
+		p = m.ranked(w, w.rank).Rate(m.ranked(w, max(w.rank-1, 1)).Plus(m.ranked(w, w.rank+1)).Rate(p, 4), 8)
+	}
 	onLeg := p
 	if w.Nearness < SameLegAndOrigin {
 		onLeg = typical[s.leg].Rate(p, 2)
 	}
-	onLeg = m.byLeg[standing{Witness: w, leg: s.leg}].Rate(onLeg, 4)
-	fromSource := m.bySource[standing{Witness: w, source: s.source}].Rate(p, 6)
+	onLeg = m.byLeg[standing{Witness: w, leg: s.leg}.key()].Rate(onLeg, 4)
+	fromSource := m.bySource[standing{Witness: w, source: s.source}.key()].Rate(p, 6)
 	both := odds(onLeg) * odds(fromSource) / odds(p)
-	return m.byStanding[s].Rate(both/(1+both), 8)
+	return m.byStanding[s.key()].Rate(both/(1+both), 8)
+}
+
+// ranked returns the record of such a witness at some rank.
+func (m *Model) ranked(w Witness, r rank) Count {
+	w.rank = r
+	return m.byRank[standing{Witness: w}.key()]
 }
 
 func odds(p float64) float64 { return p / (1 - p) }

@@ -1,45 +1,73 @@
 package belief
 
 import (
+	"changewatch.dev/changewatch/internal/plan/alike"
 	"changewatch.dev/changewatch/internal/plan/atlas"
-	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
 // Word is what the sites of one event have seen of each class of destinations, wherever they saw it.
 // A change of policy picks its destinations once, and moves them at many routers.
 type Word struct {
-	providers func(atlas.Origin) []route.ASN
+	upstreams func(atlas.Class) []alike.Upstream
 	origins   map[atlas.Origin]Count
-	alike     map[atlas.Class]Count
-	// cones counts the origins under each provider, by what their first sample did.
-	cones map[route.ASN]Count
-	// leans saves looking through an origin's providers for each of its groups. It holds until Refresh.
-	leans    map[atlas.Origin]lean
+	// alike and ranked know a class by its first destination.
+	alike map[routeset.Dest]Count
+	cones cones
+	// ranked saves adding up a class's weights for each of its groups. A rank holds for one edition.
+	ranked   map[routeset.Dest]*ranking
+	edition  int32
 	outdated bool
 }
 
+type ranking struct {
+	traits  []int32
+	edition int32
+	rank    rank
+}
+
 // NewWord returns a Word with no samples.
-func NewWord(providers func(atlas.Origin) []route.ASN) *Word {
-	return &Word{providers: providers, origins: map[atlas.Origin]Count{}, alike: map[atlas.Class]Count{}, cones: map[route.ASN]Count{}, leans: map[atlas.Origin]lean{}}
+func NewWord(upstreams func(atlas.Class) []alike.Upstream) *Word {
+	return &Word{
+		upstreams: upstreams, origins: map[atlas.Origin]Count{}, alike: map[routeset.Dest]Count{},
+		cones: newCones(), ranked: map[routeset.Dest]*ranking{}, edition: 1,
+	}
 }
 
 func (w *Word) add(c atlas.Class, moved bool) {
-	if was := w.origins[c.Origin]; was.Total() == 0 || moved && was.Moved == 0 {
-		for _, as := range w.providers(c.Origin) {
-			bump(w.cones, as, moved)
-		}
+	// A class has one say in the cones, and another if it moves after all.
+	if was := w.alike[c.Alike]; was.Total() == 0 || moved && was.Moved == 0 {
+		w.cones.learn(w.ranking(c).traits, moved)
 		w.outdated = true
 	}
 	bump(w.origins, c.Origin, moved)
-	bump(w.alike, c, moved)
+	bump(w.alike, c.Alike, moved)
 }
 
-// Refresh brings what is said of providers up to date with the samples.
+// Refresh brings what is said of the cones up to date with the samples.
 func (w *Word) Refresh() {
 	if w.outdated {
-		clear(w.leans)
+		w.edition++
 	}
 	w.outdated = false
+}
+
+func (w *Word) ranking(c atlas.Class) *ranking {
+	r := w.ranked[c.Alike]
+	if r == nil {
+		r = &ranking{traits: w.cones.traits(w.upstreams(c))}
+		w.ranked[c.Alike] = r
+	}
+	return r
+}
+
+// rank returns what the ASes above a class say of it.
+func (w *Word) rank(c atlas.Class) rank {
+	r := w.ranking(c)
+	if r.edition != w.edition {
+		r.edition, r.rank = w.edition, w.cones.rank(r.traits)
+	}
+	return r.rank
 }
 
 func bump[K comparable](counts map[K]Count, key K, moved bool) {
@@ -52,11 +80,8 @@ func bump[K comparable](counts map[K]Count, key K, moved bool) {
 func (w *Word) forgetStays() {
 	dropStays(w.origins)
 	dropStays(w.alike)
-	clear(w.leans)
-	for as, c := range w.cones {
-		// The rate is worth keeping, but not the certainty.
-		w.cones[as] = Count{c.Moved, min(c.Stayed, c.Moved/2+2)}
-	}
+	w.cones.doubt()
+	w.edition++
 }
 
 func dropStays[K comparable](counts map[K]Count) {
@@ -65,34 +90,4 @@ func dropStays[K comparable](counts map[K]Count) {
 			delete(counts, key)
 		}
 	}
-}
-
-// cone returns how the origins under the most promising of an origin's providers lean.
-func (w *Word) cone(o atlas.Origin) lean {
-	l, known := w.leans[o]
-	if !known {
-		l = w.bestCone(o)
-		w.leans[o] = l
-	}
-	return l
-}
-
-func (w *Word) bestCone(o atlas.Origin) lean {
-	best := 0.0
-	for _, as := range w.providers(o) {
-		if c := w.cones[as]; c.Moved > 0 {
-			best = max(best, c.Rate(0, 1))
-		}
-	}
-	switch {
-	case best > 0.85:
-		return movedAlways
-	case best > 0.6:
-		return mostlyMoved
-	case best > 0.25:
-		return movedOnce
-	case best > 0.05:
-		return mostlyStayed
-	}
-	return unsampled
 }

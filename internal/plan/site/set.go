@@ -6,6 +6,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/plan/alike"
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/belief"
 	"changewatch.dev/changewatch/internal/plan/pool"
@@ -53,7 +54,7 @@ func (p *Sampler) Open(r *report.Report) *Set {
 }
 
 func (p *Sampler) newWord() *belief.Word {
-	return belief.NewWord(func(o atlas.Origin) []route.ASN { return p.Atlas.Providers(o) })
+	return belief.NewWord(func(c atlas.Class) []alike.Upstream { return p.Atlas.Upstreams(c) })
 }
 
 // CloseSet ends it.
