@@ -17,6 +17,8 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [False events, and probes that routers drop](noise.md)
 - [What real routers taught the planner](real-routers.md)
 - [A share for every kind of work](shares.md)
+- [A backlog of samples](backlog.md)
+- [What one vantage point learns, all use](pooled-classes.md)
 - [The audit](audit.md)
 - [Locating an event](locating.md)
 - [Whether a fault is at a place](places.md)

@@ -65,3 +65,8 @@ func (e *Footprint) TakeStep(now route.Time) bool {
 
 // StepAtOnce makes that time now.
 func (e *Footprint) StepAtOnce() { e.nextStep = 0 }
+
+// Young reports whether it is an incident whose sites are still being found, and whose routers may be converging.
+func (e *Footprint) Young(now route.Time) bool {
+	return !e.Background && now.Sub(e.Began) < term.Converging/2
+}

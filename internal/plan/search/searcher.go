@@ -119,7 +119,7 @@ func (e *Search) SearchLanes(now route.Time, of *report.Account, lanes []spend.L
 		if a.e.Background || a.v.IsPressed(now) && now.Sub(a.e.Began) > term.Converging/4 {
 			weight /= 8
 		}
-		lanes = append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSurveys(now, func() (spend.Task, bool) { return a.nextLook(now) })})
+		lanes = append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSurveys(now, a.e.Young(now), func() (spend.Task, bool) { return a.nextLook(now) })})
 	}
 	if enough := audit.Enough(a.e.Size()); a.auditor != nil && a.e.Ledger() != nil && a.auditor.wants(enough) {
 		next := func() (spend.Task, bool) { return a.auditor.next(now, enough) }

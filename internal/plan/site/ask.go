@@ -26,6 +26,8 @@ type question struct {
 	// sure says that the first TTL tells as well, and moved who should answer there if the path has moved.
 	sure  bool
 	moved route.Addr
+	// second, if set, is the TTL after the first, and is as sure.
+	second int
 	// toEnd says that it asks only whether the destination answers.
 	toEnd bool
 }
@@ -106,14 +108,24 @@ func (t *Part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question,
 	if x.ttls = spend.Onward(x.was, x.own); (ownFirst || aim == toLearn && !mute) && book(x.own) {
 		return x, true
 	}
+	usable := func(ttl int) bool {
+		return ttl != x.own && x.was.At(ttl).Answers() && !x.v.Forks().Varies(x.was, ttl)
+	}
 	for n, from := 0, p.rng.IntN(offsets); n < offsets && !ownFirst; n++ {
 		k := (from + n) % offsets
 		ttl := x.hop + nearest + k
-		if ttl == x.own || !x.was.At(ttl).Answers() || x.v.Forks().Varies(x.was, ttl) {
+		if !usable(ttl) {
 			continue
 		}
 		if x.sure = q.tells.sure(patterns, k); (x.sure || aim == toVerify && q.tells.likely(patterns, k)) && book(ttl) {
 			x.ttls = spend.TTLs{uint8(ttl), uint8(x.own)}
+			// If the new route is silent there too, another TTL that tells is a better second try.
+			for m := 1; m < offsets && mute && x.sure && x.second == 0; m++ {
+				if k := (k + m) % offsets; usable(x.hop+nearest+k) && q.tells.sure(patterns, k) {
+					x.second = x.hop + nearest + k
+					x.ttls[1] = uint8(x.second)
+				}
+			}
 			return x, true
 		}
 	}
@@ -174,7 +186,7 @@ func (x *question) judge(now route.Time, f *shard.Finding) reading {
 		return gone
 	case !reply.Answers() || !expected.Answers():
 		return unread
-	case reply == expected && (ttl == x.own || first && x.sure && x.chance(x.member) < retractAt || q.Dark && x.chance(x.member) < retractAt):
+	case reply == expected && (ttl == x.own || (first || ttl == x.second) && x.sure && x.chance(x.member) < retractAt || q.Dark && x.chance(x.member) < retractAt):
 		return inPlace
 	case reply == expected && ttl == x.own+1 && !first && x.aim != toReturn && !q.failed() && x.tellsBeyond(ttl):
 		// If a router has run out of replies, only the paths that have left it are answered there.

@@ -69,7 +69,7 @@ func (q *Inquiry) assess(now route.Time, while time.Duration) {
 		if i, ok := c.part.openMember(g); ok {
 			origins[g.class.Origin]++
 			legs[g.row.Leg]++
-			c.part.picks = append(c.part.picks, i)
+			c.part.picks, c.part.worth = append(c.part.picks, i), float64(c.worth)
 			c.part.Rouse()
 			if q.picked++; q.picked == room {
 				break
@@ -100,6 +100,17 @@ func (t *Part) cannotTell() bool { return !t.Silenced.IsEmpty() && t.q.model.Rat
 // presses reports whether the site needs all the probes that it can get, and enough of its errors are this vantage point's.
 func (t *Part) presses() bool {
 	return t.q.urgency() > pressing && t.wrong > settled*float64(t.e.Size())
+}
+
+// isBacklog reports whether it presses with more groups than its vantage point can soon sample.
+func (t *Part) isBacklog(now route.Time) bool {
+	return t.v.IsBacklog(len(t.groups)) && t.q.Age(now) < term.Pursuit && t.presses()
+}
+
+// runsDry reports whether a backlog's picks, which were made for some while, have run out. The site is then assessed
+// even if younger events have taken the whole slice, or its vantage points would sample nothing.
+func (q *Inquiry) runsDry(now route.Time, while time.Duration) bool {
+	return now.Sub(q.assessed) >= max(while+while/4, time.Second) && slices.ContainsFunc(q.parts, func(t *Part) bool { return t != nil && t.isBacklog(now) })
 }
 
 // tally adds a group's open members to the site's totals, and returns the chance that its standing is wrong.

@@ -104,7 +104,7 @@ func (q *Inquiry) step(now route.Time) {
 	if q.concluded {
 		every = max(every, 10*time.Second)
 	}
-	if q.assessed == 0 || p.HasTime() && (q.stale && since >= every || q.picked > 0 && since >= max(every, time.Second)) {
+	if q.assessed == 0 || (p.HasTime() || q.runsDry(now, every)) && (q.stale && since >= every || q.picked > 0 && since >= max(every, time.Second)) {
 		q.assess(now, every)
 	}
 	q.recheck(now)

@@ -21,12 +21,12 @@ func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 		if len(t.picks)+len(t.referred) > 0 {
 			weight, u := spend.LearnWeight/8.0, pace.Idle
 			if t.presses() {
-				weight, u = spend.LearnWeight, pace.Pressing
-				a.v.Press(now)
+				weight, u = a.v.Press(now, t.isBacklog(now), t.worth/float64(t.e.Size())), pace.Pressing
 			}
 			lanes = append(lanes, spend.Lane{Weight: weight, Next: func() (spend.Task, bool) { return t.nextSample(now, u) }})
 		}
 	}
+	a.testSwaps(now)
 	for _, t := range a.parts {
 		if t.idle < len(t.Dests) && t.q.assessed != 0 {
 			weight := float64(spend.VerifyWeight)
@@ -64,20 +64,22 @@ func (t *Part) nextSample(now route.Time, u pace.Urgency) (spend.Task, bool) {
 			}
 		}
 	}
-	for n := 0; n < len(t.picks) && n < spend.Refusals; n++ {
-		i := t.picks[n]
-		if t.marks[i] < silent && t.v.MayProbe(t.Dests[i]) {
-			deepest, j := t.deepest(i)
-			x, ok := deepest.ask(now, j, toLearn, u)
-			if !ok {
-				continue
-			}
-			t.picks[n] = t.picks[0]
-			t.picks, t.q.sent = t.picks[1:], t.q.sent+1
+	// A pick that waits for a busy router goes to the back, so that it holds up no other.
+	for refused := 0; refused < min(len(t.picks), 4*spend.Refusals); {
+		i := term.Pop(&t.picks)
+		if t.marks[i] >= silent || !t.v.MayProbe(t.Dests[i]) {
+			continue
+		}
+		deepest, j := t.deepest(i)
+		x, ok := deepest.ask(now, j, toLearn, u)
+		if !ok && deepest != t {
+			x, ok = t.ask(now, i, toLearn, u)
+		}
+		if ok {
+			t.q.sent++
 			return x.task(probe.Reach, true, nil), true
 		}
-		t.picks[n] = t.picks[0]
-		t.picks, n = t.picks[1:], n-1
+		t.picks, refused = append(t.picks, i), refused+1
 	}
 	return spend.Task{}, false
 }

@@ -21,8 +21,8 @@ type Part struct {
 	q *Inquiry
 	// ownStays counts the members that its own probes have found in place.
 	ownStays int32
-	// wrong is its part of the errors that the site expects.
-	wrong float64
+	// wrong is its part of the errors that the site expects, and worth those that the last of its picks would put right.
+	wrong, worth float64
 
 	marks   []mark
 	groupOf []int32

@@ -39,8 +39,9 @@ type Holding struct {
 	e     *Set
 	v     *scene.Vantage
 	parts []*Part
-	// untested are the paths whose proofs wait for the test of a swap.
+	// untested are the paths whose proofs wait for the test of a swap, and swapsDue the tests that a backlog has put off.
 	untested roaring.Bitmap
+	swapsDue []*swapTest
 	// wanted are the paths to trace next, as of wantedAt. tracingAll says that more will be as soon as these have gone.
 	wanted     []routeset.Dest
 	wantedAt   route.Time
@@ -103,6 +104,7 @@ func (e *Set) AbsorbSites(from *Set) {
 			t.Holding = a
 		}
 		a.parts, was.parts = append(a.parts, was.parts...), nil
+		a.swapsDue = append(a.swapsDue, was.swapsDue...)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/evidence"
 	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -19,27 +20,58 @@ type swap struct{ from, to route.Addr }
 
 // swapTest has the members whose proofs wait for it, until it has passed.
 type swapTest struct {
-	passed  bool
-	waiting []*question
+	swap
+	// ttl is where the latest of them showed it.
+	ttl          int
+	sent, passed bool
+	waiting      []*question
 }
 
 // holdProof has a check that showed a move wait for the test of its swap, if it needs one.
 func (x *question) holdProof(now route.Time, f *shard.Finding) {
-	q, p, ttl := x.q, x.e.p, int(f.Result.TTL)
+	q, ttl := x.q, int(f.Result.TTL)
 	s := swap{x.was.At(ttl), f.Result.Hop}
 	// Elsewhere than at the site a path is asked where its detour is known to differ, and its samples speak for it as well.
 	expected := ttl != x.own && x.chance(x.member) >= reportAt
 	if expected || q.failed() || f.Result.Manner == probe.Refused || !s.from.Answers() || x.IsShown(f.Dest) {
 		return
 	}
-	if q.swaps[s] == nil {
-		q.swaps[s] = &swapTest{}
-		p.spend.Pacer.Book(now, p.Router(s.to), evidence.Burst, p.spend.EvenRate())
-		x.v.SendBurst(f.Dest, ttl, func(now route.Time, replies []route.Addr) { q.judgeSwap(now, x.v, s, replies) })
+	test := q.swaps[s]
+	if test == nil {
+		test = &swapTest{swap: s}
+		q.swaps[s] = test
 	}
-	if test := q.swaps[s]; !test.passed {
-		test.waiting = append(test.waiting, x)
-		x.untested.Add(uint32(f.Dest))
+	if test.passed {
+		return
+	}
+	test.waiting, test.ttl = append(test.waiting, x), ttl
+	x.untested.Add(uint32(f.Dest))
+	// Beyond the branch nearly every sample shows a swap of its own, and a burst for each would leave few probes for samples.
+	// A balancer shows only a few swaps, and each of them often.
+	const few, often = 16, 32
+	if !x.v.HasBacklog(now) || len(q.swaps) <= few || len(test.waiting) >= often {
+		test.send(now)
+	} else if len(test.waiting) == 1 {
+		x.swapsDue = append(x.swapsDue, test)
+	}
+}
+
+// send has the latest path that showed the swap put to the test, once.
+func (t *swapTest) send(now route.Time) {
+	if t.sent {
+		return
+	}
+	x := t.waiting[len(t.waiting)-1]
+	p := x.e.p
+	t.sent = true
+	p.spend.Pacer.Book(now, p.Router(t.to), evidence.Burst, p.spend.EvenRate())
+	x.v.SendBurst(x.Dests[x.member], t.ttl, func(now route.Time, replies []route.Addr) { x.q.judgeSwap(now, x.v, t.swap, replies) })
+}
+
+// testSwaps catches up with the tests that were put off. While paths return, the old hop's reply would be taken for a balancer's.
+func (a *Holding) testSwaps(now route.Time) {
+	for len(a.swapsDue) > 0 && !a.v.HasBacklog(now) && !a.e.Stirring(now) && (a.swapsDue[0].sent || a.v.AffordsBurst(now, evidence.Burst)) {
+		term.Pop(&a.swapsDue).send(now)
 	}
 }
 

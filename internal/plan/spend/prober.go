@@ -35,6 +35,7 @@ type Prober struct {
 	suspects, mismatches []Suspect
 	shares               shares
 	retries              retries
+	backlog              backlog
 }
 
 // NewProber returns one whose orders are numbered from first on.

@@ -84,7 +84,7 @@ func (v *Prober) RestShare(now route.Time) float64 {
 	case v.Roomy():
 		return 1 - probe.WatchShare
 	case v.IsPressed(now):
-		return RestShare / 8
+		return v.trickle(now, RestShare/8)
 	}
 	return RestShare
 }
@@ -111,9 +111,13 @@ func (v *Prober) ForLessons(now route.Time, next NextTask) NextTask {
 	return v.shares.lessons.Limit(now, LessonShare, v.budget, next)
 }
 
-// ForSurveys holds surveys to their share.
-func (v *Prober) ForSurveys(now route.Time, next NextTask) NextTask {
-	return v.shares.surveys.Limit(now, surveyShare, v.budget, next)
+// ForSurveys holds surveys to their share. A backlog slows all but those of a young event.
+func (v *Prober) ForSurveys(now route.Time, young bool, next NextTask) NextTask {
+	share := surveyShare
+	if !young {
+		share = v.trickle(now, share)
+	}
+	return v.shares.surveys.Limit(now, share, v.budget, next)
 }
 
 // ForAudits holds audits to their share.
@@ -131,14 +135,14 @@ func (v *Prober) ForSweeps(now route.Time, part float64, next NextTask) NextTask
 	return v.shares.sweeps.Limit(now, part, v.budget, next)
 }
 
-// Press says that a site needs all the samples that the vantage point can take.
-func (v *Prober) Press(now route.Time) { v.shares.pressed = now }
-
-// AffordsRecheck reports whether one more path can be asked again, and counts it if so. Pressing samples slow all but timely ones.
-func (v *Prober) AffordsRecheck(now route.Time, timely bool) bool {
+// AffordsRecheck reports whether one more path can be asked again, and counts it if so. Pressing samples slow all but
+// timely ones, and a backlog slows them further unless the event is young.
+func (v *Prober) AffordsRecheck(now route.Time, timely, young bool) bool {
 	share := recheckShare
 	if v.IsPressed(now) && !timely {
-		share /= 3
+		if share /= 3; !young {
+			share = v.trickle(now, share)
+		}
 	}
 	// The traces that checks lead to are charged without asking, and one event's must not silence the next one's panel.
 	const mostDebt = 3 * time.Second

@@ -49,7 +49,9 @@ type looker struct {
 func (e *Panel) lookerOf(h *site.Holding) *looker { return &looker{h, e, h.Vantage()} }
 
 // affords reports whether the vantage point can take one more check.
-func (a *looker) affords(now route.Time) bool { return a.v.AffordsRecheck(now, a.e.Stirring(now)) }
+func (a *looker) affords(now route.Time) bool {
+	return a.v.AffordsRecheck(now, a.e.Stirring(now), a.e.Young(now))
+}
 
 // affordsLook is like affords, but a look for returning paths does not queue behind the other checks.
 // Younger events ask first, and one that is half undone may take all for minutes, so each incident has a little of its own.

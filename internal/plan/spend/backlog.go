@@ -1,0 +1,63 @@
+package spend
+
+import (
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// A narrow event may leave one vantage point with 30,000 groups to sample, which takes two minutes of all its probes.
+// While it has such a backlog, work that finds few paths is held to a trickle or put off.
+
+const (
+	// backlogSeconds of the budget would not give each group of a backlog one sample.
+	backlogSeconds = 10
+	// trickleShare of the budget is left to each kind of work that can wait.
+	trickleShare = 0.03
+)
+
+type backlog struct {
+	// at is when the vantage point last had one.
+	at route.Time
+	// best is the highest worth of any site's samples, as of bestAt.
+	best   float64
+	bestAt route.Time
+	// bursts is the time until which their trickle is spent.
+	bursts route.Time
+}
+
+// IsBacklog reports whether so many groups that need samples would be one.
+func (v *Prober) IsBacklog(groups int) bool { return groups > backlogSeconds*v.budget }
+
+// HasBacklog reports whether a site with that many has just pressed.
+func (v *Prober) HasBacklog(now route.Time) bool { return now.Sub(v.backlog.at) < time.Second }
+
+// Press says that a site needs all the samples that the vantage point can take, and returns the weight of their lane.
+// Worth is the share of its event that one is expected to put right. In a backlog the weight falls steeply with that,
+// so that all the vantage point's sites get equally far down their lists.
+func (v *Prober) Press(now route.Time, isBacklog bool, worth float64) float64 {
+	const least = 1.0 / 8
+	b := &v.backlog
+	if v.shares.pressed = now; isBacklog {
+		b.at = now
+	}
+	if !v.HasBacklog(now) || worth >= b.best || now.Sub(b.bestAt) > time.Second {
+		b.best, b.bestAt = worth, now
+		return LearnWeight
+	}
+	part := worth / b.best
+	return LearnWeight * max(part*part*part, least)
+}
+
+// trickle returns a share of the budget, or what a backlog leaves of it.
+func (v *Prober) trickle(now route.Time, share float64) float64 {
+	if v.HasBacklog(now) {
+		return min(share, trickleShare)
+	}
+	return share
+}
+
+// AffordsBurst reports whether a trickle has room for a test of so many probes, and counts it if so.
+func (v *Prober) AffordsBurst(now route.Time, probes int) bool {
+	return Allow(&v.backlog.bursts, now, trickleShare*float64(max(v.budget, 1))/float64(probes))
+}
