@@ -46,4 +46,4 @@ A candidate is a suspect that three in four of the paths which left the guess le
 
 **Cost.** In the table above, 13 of 49 links were never sure. Without a router's word, work on up to that share now pages, where up to 5 did. That bound was not measured again.
 On FRR, with syslog and BMP, one run each: a peering that went down in its window was covered, and so was a core link that was drained by its metric. One that went down beside a window paged.
-A peering that was drained by preference, which no router logs, now pages in its own window, since the link after it carries the same paths. Naming the peer's AS too should spare that page.
+A peering that was drained by preference, which no router logs, now pages in its own window, since the link after it carries the same paths. With the peer's AS named too, it was covered.
