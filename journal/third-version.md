@@ -20,6 +20,7 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | A window that an alert's event may be near | `Window.Near` in the alerts' state | The alert only names the window |
 | Usual round trips by link, and what a failover left | `Baselines`, `FailedOver` and more in the setting `quality`, and `Sheet.RepliesOnly` | They are left out |
 | Alerts with no event, and `paths --unreachable` with no event | New keys of an alert and a posting, which 0.4.0 may drop and `State.Inherit` rebuilds | Events alone page |
+| A notice's new fields | A letter's format 5 | It is sent with the fields of 0.4.0, since a server of that release may send it again |
 | Paths that are only presumed to be back after a window | `Aftermath.presumed` | It says that every path is back |
 | How long a prober had been [quiet](bugs/gap-began-at-last-call.md) | `Quiet` in `Heard` and in `Stops` | A gap begins at the last call |
 

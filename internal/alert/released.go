@@ -25,12 +25,15 @@ var released2 []byte
 //go:embed released3.binpb
 var released3 []byte
 
+//go:embed released4.binpb
+var released4 []byte
+
 // lastFields1 holds the highest field number in 0.1.0, for each message in a notice that had grown by format 2.
 var lastFields1 = map[string]int32{"Description": 11, "Event": 20, "Impact": 7, "Route": 8, "Tally": 7, "Window": 8}
 
 // releasedNotices are by Letter.Format.
 var releasedNotices = map[int]func() (protoreflect.MessageDescriptor, error){
-	0: releasedNotice(released2, lastFields1), 2: releasedNotice(released2, nil), 3: releasedNotice(released3, nil),
+	0: releasedNotice(released2, lastFields1), 2: releasedNotice(released2, nil), 3: releasedNotice(released3, nil), 4: releasedNotice(released4, nil),
 }
 
 func releasedNotice(released []byte, lastFields map[string]int32) func() (protoreflect.MessageDescriptor, error) {

@@ -10,7 +10,7 @@ import (
 
 // Each release wrote its two files, from a notice that has every message in it.
 func TestANoticeOfAnEarlierReleaseIsSentAgainAsItWas(t *testing.T) {
-	for _, release := range []string{"format1", "format2", "format3"} {
+	for _, release := range []string{"format1", "format2", "format3", "format4"} {
 		t.Run(release, func(t *testing.T) { sendAgain(t, "testdata/"+release) })
 	}
 }

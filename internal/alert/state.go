@@ -57,7 +57,7 @@ type Letter struct {
 }
 
 // letterFormat must go up with each release that adds a field to a notice, and the one before join releasedNotices.
-const letterFormat = 4
+const letterFormat = 5
 
 // Stored keeps a message of the public API in its own encoding, which is stable.
 type Stored[M proto.Message] struct{ Is M }

@@ -24,16 +24,10 @@ func (s *Server) Among(own *watched.Own, region *border.Region) host.Paths {
 	return s.Narrowed(own, region)
 }
 
-// Upgrading implements host.Host.
-func (s *Server) Upgrading() bool { return s.replicas.node.Version() < roster.SecondVersion }
-
 // Mixed implements host.Host.
 func (s *Server) Mixed() bool { return s.replicas.node.Version() < roster.ThirdVersion }
 
 // Trails implements host.Host.
 func (s *Server) Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error) {
-	if s.Upgrading() {
-		return nil, nil
-	}
 	return s.ReadTrails(ctx, paths, since, until)
 }

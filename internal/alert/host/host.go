@@ -61,8 +61,6 @@ type Host interface {
 	// Probing returns the vantage points that should be.
 	Probing(context.Context) ([]*api.VantagePoint, error)
 
-	// Upgrading reports whether the cluster has yet to reach its second version.
-	Upgrading() bool
 	// Mixed reports whether servers of the last release may still lead.
 	Mixed() bool
 	LeadsCatalog() bool

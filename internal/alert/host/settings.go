@@ -64,7 +64,7 @@ func (d *Client) ChangeAlerts(ctx context.Context, edit func(route.Time, *alert.
 		if err := edit(now, s); err != nil {
 			return nil, err
 		}
-		if len(s.Outbox) > 0 && d.Host.Upgrading() {
+		if len(s.Outbox) > 0 && d.Host.Mixed() {
 			s.KeepToReleased()
 		}
 		return s.Encode()

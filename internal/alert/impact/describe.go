@@ -114,7 +114,7 @@ func (d *Assessor) sampleInTime(ctx context.Context, e *api.Event, filter *api.P
 func (d *Assessor) draw(ctx context.Context, e *api.Event, filter *api.PathFilter, timed bool) (digest.Sample, []*api.Path, error) {
 	sample, paths, err := d.SampleOf(ctx, e, filter, host.SampleSize, timed)
 	drawn, hits := OneIn(e, host.SampleSize), sample.CutShort()
-	if err != nil || drawn <= 1 || hits >= enoughHits || d.Host.Upgrading() {
+	if err != nil || drawn <= 1 || hits >= enoughHits {
 		return sample, paths, err
 	}
 	var short []*api.Path

@@ -83,7 +83,7 @@ func (d *Keeper) unseenOf(ctx context.Context, w *api.Window) (map[string][]*uns
 		if !concerned {
 			continue
 		}
-		its = slices.DeleteFunc(slices.Clone(its), func(l watched.Lapse) bool { return l.To < start || l.Own && d.Host.Upgrading() })
+		its = slices.DeleteFunc(slices.Clone(its), func(l watched.Lapse) bool { return l.To < start })
 		for _, u := range unseenAt(its, start, end, now) {
 			u.vp, u.through, u.early, u.lasting = string(vp), through, u.since < surelyBefore(start), u.resumed >= now
 			u.since, u.until, all = max(u.since, start), u.resumed.Add(CatchUp), append(all, u)
@@ -148,7 +148,7 @@ func (d *Keeper) examine(ctx context.Context, u *unseen, sites []worksite, start
 	if u.paths, err = count(ctx, paths, req); u.paths == 0 {
 		return err
 	}
-	if len(sites) > mostSites || d.Host.Upgrading() {
+	if len(sites) > mostSites {
 		sites = nil
 	}
 	settled := true

@@ -83,7 +83,7 @@ func (d *Keeper) vouch(ctx context.Context, inv inventory.Table, w *api.Window, 
 	}
 	for _, u := range all {
 		alone := func(site worksite) bool {
-			return site.through == "" && d.Host.Upgrading() || !othersCross(question{site, u.lasting}) && crossing(site, u, u.since) > 0
+			return !othersCross(question{site, u.lasting}) && crossing(site, u, u.since) > 0
 		}
 		workedOn := u.whole() && slices.Contains(w.GetVantagePoints(), u.vp)
 		u.vouched = u.early && !workedOn && !slices.ContainsFunc(worksites(inv, w, u.vp), alone)

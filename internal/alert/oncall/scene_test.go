@@ -50,8 +50,8 @@ type stage struct {
 	first      *api.Event
 	firstPaths []*api.Path
 	// Each vantage point has a shard to itself. Reading a silent one fails, unless it is omitted.
-	silent           []int
-	upgrading, mixed bool
+	silent []int
+	mixed  bool
 	// loose paths are in no event. backBetween says that the old routes of a later event were traced after the earlier.
 	loose       []*api.Path
 	backBetween bool
@@ -68,8 +68,6 @@ var vantagePoints = []route.VP{"ams", "fra"}
 func (*scene) ShardOf(vp route.VP) int { return slices.Index(vantagePoints, vp) }
 
 func (s *scene) Silent(context.Context) []int { return s.silent }
-
-func (s *scene) Upgrading() bool { return s.upgrading }
 
 func (s *scene) Probing(context.Context) (vps []*api.VantagePoint, _ error) {
 	for _, vp := range s.probing {

@@ -38,13 +38,13 @@ func TestPathsThatARepairLeftCutOffDoNotPageAsMoved(t *testing.T) {
 
 func TestANoticeOfAMixedClusterHasOnlyTheFieldsThatAllItsServersKnow(t *testing.T) {
 	s := newScene(t, cut)
-	s.upgrading = true
+	s.mixed = true
 	s.refuse("ams", 10)
 	s.run(time.Minute)
-	s.upgrading = false
+	s.mixed = false
 	s.run(time.Minute)
 	message, err := s.state().AsPosted(s.expect("opened")[0])
-	if err != nil || message.ProtoReflect().Descriptor().Fields().ByName("severity") != nil {
-		t.Errorf("it is sent with a field that 0.3.0 lacks: %v", err)
+	if err != nil || message.ProtoReflect().Descriptor().ParentFile().Messages().ByName("Impact").Fields().ByName("minutes_apart") != nil {
+		t.Errorf("it is sent with a field that 0.4.0 lacks: %v", err)
 	}
 }

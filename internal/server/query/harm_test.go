@@ -97,8 +97,6 @@ type deskHost struct {
 
 type unused struct{ host.Host }
 
-func (deskHost) Upgrading() bool { return false }
-
 func (deskHost) Mixed() bool { return false }
 
 func (h deskHost) Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error) {

@@ -21,8 +21,6 @@ type Lone struct {
 
 func (h *Lone) LeadsCatalog() bool { return true }
 
-func (h *Lone) Upgrading() bool { return false }
-
 func (h *Lone) Mixed() bool { return false }
 
 func (h *Lone) ReadCatalog(_ context.Context, read func(*catalog.State)) (route.Time, error) {

@@ -14,8 +14,6 @@ import (
 // MovedOn is a cluster some time after an event that took paths from hop 2 to hop 3 and was undone at 20.
 type MovedOn struct{ host.Host }
 
-func (MovedOn) Upgrading() bool { return false }
-
 func (MovedOn) Mixed() bool { return false }
 
 var afterwards = map[string]struct {
