@@ -26,11 +26,11 @@ Faults that independent models saw while testing format 3, and that have neither
 - On a busy host, an alert called 10 paths slower (11 ms, up from 1) on a detour that adds no delay.
 
 **Recovery**
+- After `accept-loss`, a vantage point that stands removed, and has over 16,384 destinations of its own, can [lack one](kept-removals.md#figures) that was later added for all.
 - A prober that had been frozen was once found dead, with no line in its log. Its exit status was not kept, and 24 more freezes did not repeat it. By reading, only a signal ends a prober without a word.
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
 
 **Tests**
-- Simulated servers share the cluster's clock at cluster version 1 too, unlike real ones.
 - `TestReadsAboutPathsFindTheServersThatHoldThem` failed once under the race detector at a load of 146, and not in 80 more runs. By reading, its client shunned a server until three checks in a row were quick. Each try now has a new client.
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
@@ -56,7 +56,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - Once, a report gave 1151.4 path-minutes where its rounds summed to 1156.5. That may be right: a report stops counting a path that is home before its round closes.
 - With routers that answer from loopbacks which the inventory lacks, a dead router is surely placed at one link.
 - A removed destination leaves about 380 bytes.
-- While a server of 0.3.0 remains, a count can still be torn by an edit.
 - A row that went from an address to its prefix under 0.3.0 stays tracked when it leaves the list after the upgrade. It looks like one that was also added by hand.
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
 - `events` and `report` choose the target that stands in for an address by what is tracked now.
@@ -70,7 +69,7 @@ Each was seen on real programs, but has no script that repeats it, or was not fo
 - With a failover every 8 s, a black hole of 30 s made no event at a budget of 30 (6 runs of 6), and some true routes were still `suspected` 100 s later.
 - One handover to a standby took 26 s, while servers were paused.
 - When IPv6 went wholly silent and its targets had never answered, there was an event and no problem in `status` (once).
-- A restore with 0.3.0 drops later pauses and lower budgets. A lone server that adds one of 0.3.0 and then crashes waits for it.
+- A restore with 0.3.0 drops later pauses and lower budgets.
 -
 - An outage of 180 paths whose destinations never answer can open with all 450 paths reported (2 runs of 3). Its alert's count was right.
 - Two restarts of a prober, 3 s apart, hand its lease to a standby even if that cannot measure, which left 24 s unwatched (once).
