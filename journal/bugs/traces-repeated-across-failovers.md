@@ -37,3 +37,28 @@ The second and third causes were read from pairs of requests under one leader. N
 **At full size the count remains.** Three runs of each, in turn on an idle machine, had 1, 1 and 16 before the fixes, and 0, 0 and 7 with them. Cores and latencies did not differ beyond their spread.
 None of the 12 pairs that were printed overlapped. Each was two requests 12 to 27 s apart, and the first had been acknowledged within about 2 s. So none has the first cause, and the second is unlikely.
 Eleven were for three destinations in one /24, from several vantage points. A guess, not checked: that prefix has one small event or round after another, and each undo has its paths traced.
+
+## The cause at full size
+
+Each requested trace now carries its errand (`probe.Errand`): an operator, a hint, an alert, or one round's undo. The prober's audit log has it, and `bench` prints it.
+
+**The check.** It excuses a second trace only if the API shows that a round which reports the path was undone between the two. That clears a small scenario of three flaps, which had about 160.
+It also got stricter. It looks at every path, where it took one in sixteen at full size. It counts pairs with another trace between them, and a second trace for one undo under any leader.
+Following every path cost the run nothing that showed: 373 to 390 s against 379 to 414.
+
+**The guess of two undos was wrong.** Runs of `failover.yaml` on 32 idle cores:
+
+| Build | Paths checked | Seed: `reissued_probes` |
+|---|---|---|
+| `6b268367` | 1 in 16 | 73100: 0. 73101: **65**. 73102: 0 |
+| `e97cde20` | all | 73200: **758**. 73201: 0. 73202: **14** |
+| A draft of [paging by the set of cut paths](../set-of-cut-paths.md) | all | 73200: 0. 73101: 0 |
+| That, with [35 s between a path's traces](traces-repeated-across-failovers.patch) | all | 73200: 0 |
+
+No run had a pair that an undo excused, and none broke one of the five promises. All twelve pairs that were printed were for the default rule `unreachable`, on one open event in each run.
+The same few destinations were asked for again with each list, 10 s apart, under the same leader too. So it was waste that no election causes, and that the check sees only across one.
+`digest` wants a path traced when a wave among its fellows has overtaken it. A guess: where paths waver, each batch of traces shows the next wave.
+
+The draft asks for those traces only once an outage has paged. Its three runs are too few to call this mended: a seed does not repeat on real servers, and half of the earlier runs had 0 too.
+An outage that has paged and wavers can probably still be traced every 10 s. The patch would stop that, and passes the tests of `digest` and `oncall`.
+It is not applied, since no run showed its gain, and it can delay a closing by 35 s. An alert's second look at a dark path, 5 s after the first, would count too if an election fell between them.
