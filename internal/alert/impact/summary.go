@@ -272,7 +272,8 @@ func tolls(span digest.Span, rounds []pastRound, by api.Grouping) (*api.Toll, []
 				add(wire.FoldLabel(name))
 			}
 		case api.Grouping_GROUPING_NEIGHBOUR:
-			spell.Unsure = !r.GetLocality().GetSure()
+			l := r.GetLocality()
+			spell.Unsure = !l.GetSure() && !l.GetDirectionUnknown() && l.GetSide() != api.Side_SIDE_UNKNOWN // those name no place
 			add(show.Side(placeOf(r).GetLocality()))
 		default:
 			spell.Unsure = !r.GetCause().GetSure()

@@ -88,6 +88,19 @@ func TestAClosedRoundListsThePathsWhoseOutageEndedInADetour(t *testing.T) {
 	})
 }
 
+func TestATrailHasTheBreakThatCameBeforeItsTime(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		cut := route.Route{Hops: []route.Addr{gateway, west}, Stop: route.Dark}
+		for _, r := range []route.Route{cut, via(west, 0)} {
+			w.pass(time.Minute)
+			w.save(0, probe.Result{Dest: dest(0), Trace: &route.Trace{Route: r, At: w.now}})
+			w.pass(time.Minute)
+			trails := must(s.ReadTrails(t.Context(), map[route.VP][]route.Addr{vpName(0): {dest(0)}}, w.now, 0))
+			want(t, "it has the break", trails[0].Last.Equal(cut), r.Stop.Broken())
+		}
+	})
+}
+
 // deskHost is as much of a server as following a round's paths takes.
 type deskHost struct {
 	unused

@@ -10,6 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -100,10 +101,16 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, at func(*api
 func stirred(rounds []*event.Event, moved shift, now route.Time) string {
 	open := slices.IndexFunc(rounds, func(e *event.Event) bool { return e.Status == event.Open })
 	undone := slices.IndexFunc(rounds, func(e *event.Event) bool { return e.Status == event.Undone && now.Sub(e.Closed) < event.SettleAfter })
-	switch about := map[bool]string{true: "about "}[moved.Estimated]; {
+	switch {
 	case moved.Event != 0:
-		return fmt.Sprintf("Event %d is going on. By their predicted routes, paths that have moved off it since their last traces are left out (%s%d), and those that have moved onto it count (%s%d).",
-			moved.Event, about, moved.Off, about, moved.On)
+		some := func(n uint32, what string) string {
+			if n == 0 {
+				return ""
+			}
+			return " " + what + map[bool]string{true: "about "}[moved.Estimated] + show.Number(n) + "."
+		}
+		return fmt.Sprintf("Event %d is going on, so some paths count by their predicted routes.", moved.Event) +
+			some(moved.Off, "Moved off it since their last traces, and left out: ") + some(moved.On, "Moved onto it since their last traces, and included: ")
 	case open >= 0:
 		return fmt.Sprintf("Event %d is going on. A path that it has moved to a route that is not known counts where it was last traced.", rounds[open].ID)
 	case undone >= 0:

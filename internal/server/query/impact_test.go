@@ -114,6 +114,18 @@ func TestImpactCountsMovedPathsWhereTheyAreNow(t *testing.T) {
 	})
 }
 
+func TestImpactLeavesOutAPathThatLeftAFailedLinkForAnUnknownRoute(t *testing.T) {
+	w := newWorld(t)
+	e := *w.sight(via(west, 0), via(bypass, 0), 0)
+	e.Cause = event.Cause{Kind: event.LinkCause, Ends: []route.Addr{gateway, west}}
+	w.put(e)
+	w.pass(3 * time.Second)
+	w.move(&e, 0, ledger.InferredChanged, roaring.BitmapOf(2, 4))
+	for hop, paths := range map[route.Addr]uint32{west: 998, edge: 2000} {
+		want(t, hop.String(), must(query.New(w.still()).Crossing(t.Context(), border.Place{Hops: []route.Addr{hop}}, nowhere, &api.GetImpactRequest{})).GetPaths(), paths)
+	}
+}
+
 func TestImpactCannotTellOfAHopThatNoRouteHasShown(t *testing.T) {
 	both(t, func(t *testing.T, w *world, s *query.Service) {
 		cannotTell := func(hop route.Addr, prefix string) bool {

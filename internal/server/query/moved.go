@@ -50,7 +50,7 @@ func (r *read) followMoves(place *border.Place, crossing, moved map[route.VP]*ro
 			for some := range slices.Chunk(side.ToArray(), run*movesAtOnce) {
 				err := r.step(func(s *shard.State) error {
 					for alike := range slices.Chunk(some, run) {
-						if id, switched := switchedSides(place, s, s.VP(name), routeset.Dest(alike[len(alike)/2]), crossed); switched {
+						if id, switched := r.switchedSides(place, s, s.VP(name), routeset.Dest(alike[len(alike)/2]), crossed); switched {
 							sh.add(set, alike, crossed, id)
 						}
 					}
@@ -76,9 +76,12 @@ func (sh *shift) add(crossing *roaring.Bitmap, paths []uint32, crossed bool, id 
 }
 
 // switchedSides reports whether an event has moved a path off a place that its last trace crossed, or onto one that it did not.
-func switchedSides(place *border.Place, s *shard.State, vp *shard.VantagePoint, d routeset.Dest, crossed bool) (event.ID, bool) {
+func (r *read) switchedSides(place *border.Place, s *shard.State, vp *shard.VantagePoint, d routeset.Dest, crossed bool) (event.ID, bool) {
 	guess, dest := s.Prediction(vp, d), s.Table().Addr(d)
-	if guess.Evidence != shard.Predicted || crossed == (place.On(guess.Route, dest) >= 0) {
+	if guess.Evidence != shard.Predicted {
+		return r.takenOff(place, vp, d, crossed)
+	}
+	if crossed == (place.On(guess.Route, dest) >= 0) {
 		return 0, false
 	}
 	if crossed && guess.Route.Stop == route.Gap { // a prediction that runs out on a detour says nothing of the hops beyond the fork
@@ -92,4 +95,17 @@ func switchedSides(place *border.Place, s *shard.State, vp *shard.VantagePoint, 
 		}
 	}
 	return slices.Max(vp.Reporting(d)), true
+}
+
+// takenOff is switchedSides for a path with no predicted route. Wherever it is, it has left the link that its event's paths left.
+func (r *read) takenOff(place *border.Place, vp *shard.VantagePoint, d routeset.Dest, crossed bool) (event.ID, bool) {
+	traced, _ := vp.Routes.Times(d)
+	for _, id := range vp.Reporting(d) {
+		e := r.event(id)
+		if crossed && e != nil && e.Status == event.Open && traced < e.Began && slices.Contains(place.Hops, e.Cause.Port()) &&
+			slices.ContainsFunc(e.Leads, func(l event.Lead) bool { return l.Hop == e.Cause.Port() && !l.Hole }) {
+			return id, true
+		}
+	}
+	return 0, false
 }
