@@ -59,6 +59,8 @@ type tray struct {
 	gaps  gaps
 	// sifted is the time until which its rate of sifting is spent.
 	sifted route.Time
+	// reviewed is the last turn at which its outages were looked at again.
+	reviewed int64
 }
 
 // AddTray makes room for the vantage point with the next index.
@@ -118,6 +120,7 @@ type ruling struct {
 func (p *Triage) Run(now route.Time) {
 	p.inherit(now, p.inherited)
 	for _, v := range p.scene.Vantages() {
+		p.reviewOutages(now, v)
 		p.makeUp(now, v)
 	}
 	p.inherited = nil
