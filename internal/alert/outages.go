@@ -20,6 +20,8 @@ const (
 	recountEvery = 10 * time.Second
 	// pagedLately is how long a page speaks for the further rules that its outage comes to match.
 	pagedLately = time.Minute
+	// mostWithoutEvent bounds the firing alerts of one rule that have no event. The last speaks for all further such outages.
+	mostWithoutEvent = 16
 )
 
 // Outage is some of the paths that are cut off under a rule.
@@ -212,9 +214,8 @@ func (a *Alert) takeParts(o *Outage) (more bool) {
 func (s *State) raise(cfg Config, look *Look, o *Outage) {
 	a := s.following(o.Event)
 	if a == nil || a.Closed != 0 {
-		has := func(c outage.Cut, a *Alert) bool { return a.Claim.Has(c, func(string) bool { return false }) }
 		i := slices.IndexFunc(s.Alerts, func(a *Alert) bool {
-			return a.Closed == 0 && a.Claim != nil && look.At.Sub(a.Claim.Told) < pagedLately && !a.firesUnder(o.Rule) && (o.Event == 0 || a.Event == 0) && has(o.Cuts.Typical(), a)
+			return a.Closed == 0 && a.Claim != nil && look.At.Sub(a.Claim.Told) < pagedLately && !a.firesUnder(o.Rule) && (o.Event == 0 || a.Event == 0) && a.claims(o)
 		})
 		switch d := look.description(o.Event); {
 		case i >= 0:
@@ -224,9 +225,7 @@ func (s *State) raise(cfg Config, look *Look, o *Outage) {
 			a.follow(look.sight(o.Event))
 			a.describe(d)
 		case o.Description != nil:
-			a = &Alert{ID: s.freeID(look.At), Opened: look.At}
-			s.Alerts = append(s.Alerts, a)
-			a.describe(o.Description)
+			a = s.openWithoutEvent(look.At, o)
 		default:
 			return // its event has just moved on, and the next look will catch up
 		}
@@ -234,6 +233,27 @@ func (s *State) raise(cfg Config, look *Look, o *Outage) {
 	if !a.firesForOutage(o.Rule) { // as it may by another server's look
 		s.page(cfg, look, a, o)
 	}
+}
+
+func (a *Alert) claims(o *Outage) bool {
+	return a.Claim != nil && a.Claim.Has(o.Cuts.Typical(), func(string) bool { return false })
+}
+
+// openWithoutEvent starts an alert. It learns from an earlier one for the same paths how slowly they flap.
+func (s *State) openWithoutEvent(now route.Time, o *Outage) *Alert {
+	a, firing := &Alert{ID: s.freeID(now), Opened: now}, 1
+	for _, other := range s.Alerts {
+		switch t := other.Postings[o.Rule].Tally; {
+		case other.Event != 0 || t == nil:
+		case other.Closed == 0 && other.firesUnder(o.Rule):
+			firing++
+		case t.Calm != 0 && other.claims(o):
+			a.Lull = max(other.Lull, o.Cuts.Typical().From.Sub(t.Calm))
+		}
+	}
+	a.Claim, s.Alerts = &outage.Claim{Rest: firing >= mostWithoutEvent}, append(s.Alerts, a)
+	a.describe(o.Description)
+	return a
 }
 
 // freeID is for an alert that has no event. Events' ids stay under a tenth of it.

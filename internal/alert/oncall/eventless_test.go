@@ -174,3 +174,36 @@ func TestTwoRulesThatRelapseWithinSecondsPageOnce(t *testing.T) {
 		t.Errorf("two outages have paged %d times", pages)
 	}
 }
+
+func TestHostsThatKeepGoingAwayRaiseOnlySoManyAlerts(t *testing.T) {
+	s := newScene(t, bank)
+	for i := range 20 {
+		s.vanish(1, 10+2*i)
+		s.run(25 * time.Second)
+		s.skip(time.Hour)
+	}
+	if n := len(s.state().Alerts); n != 16 {
+		t.Errorf("there are %d alerts", n)
+	}
+}
+
+func TestOutagesWithNoEventThatAreFoundTogetherPageOnce(t *testing.T) {
+	s := newScene(t, cut)
+	s.vanish(5, 2)
+	s.vanish(5, 6)
+	s.run(time.Minute)
+	s.expect("opened")
+}
+
+func TestAPathThatFlapsSlowlyPagesTwiceAtMost(t *testing.T) {
+	s := newScene(t, bank)
+	p := s.vanish(1, 2)[0]
+	for range 4 {
+		s.run(time.Minute)
+		s.repair(s.loose)
+		s.run(4 * time.Minute)
+		p.NewRoute.MeasuredAt, p.Route = wire.Stamp(s.now), p.GetNewRoute()
+		delete(s.truth, p)
+	}
+	s.expect("opened closed opened")
+}

@@ -249,9 +249,14 @@ func (r *ruling) passesNothing(cuts outage.Cuts, hop string) bool {
 func (r *ruling) confirm(doubtful []outage.Cuts) {
 	wanted := map[host.Place]*api.Path{}
 	for _, cuts := range doubtful {
-		paths := pathsOf(slices.DeleteFunc(slices.Clone(cuts), func(c outage.Cut) bool {
-			return c.Paths == 0 || c.Sure > 0 || r.confirmed(c) || r.now.Sub(c.Traced) < cutoff.LeastSpell
-		}), 2*outage.EnoughSure)
+		unsure := byVantagePoint(slices.DeleteFunc(slices.Clone(cuts), func(c outage.Cut) bool {
+			young := c.Began != 0 && c.Closed == 0 && !c.Ripe // its event may yet bear it out
+			return young || c.Sure > 0 || r.confirmed(c) || r.now.Sub(c.Traced) < cutoff.LeastSpell
+		}))
+		var paths []*api.Path
+		for _, its := range unsure { // any of them may be down
+			paths = append(paths, pathsOf(its, min(1+4*outage.EnoughSure/len(unsure), outage.EnoughSure))...)
+		}
 		for _, id := range cuts.Events() {
 			if t := r.tolls[id]; t != nil && r.events[id].GetClosedAt() == nil {
 				paths = append(paths, t.draw.next(t.inferred, r.now)...)

@@ -27,6 +27,8 @@ type Claim struct {
 	Dests []string `cbor:"5,keyasint,omitempty"`
 	// Later are the hops to which its breaks have moved since.
 	Later []string `cbor:"6,keyasint,omitempty"`
+	// Rest says that it has every cut that no event has, since its rule has as many alerts for those as it may.
+	Rest bool `cbor:"7,keyasint,omitempty"`
 }
 
 // link names a link by its far end, since paths come to the near one by any of its ports. It is "" for a refusal, which any router that lacks a route sends.
@@ -87,6 +89,9 @@ func (cl *Claim) Has(c Cut, dead func(hop string) bool) bool {
 	case has(cl.Events, c.Event), has(cl.Links, c.link()), has(cl.Events, c.Earlier) && (has(cl.Hops, c.At) || has(cl.Later, c.At) || c.At == "" || len(cl.Hops) == mostNames):
 		return true
 	case has(cl.Hops, c.At) && (c.From <= cl.Told || unexplained && soon || !c.Refused && dead(c.At)):
+		return true
+	}
+	if age := cl.Told.Sub(c.From); c.Event == 0 && (cl.Rest || len(cl.Events) == 0 && age >= 0 && age < forming) {
 		return true
 	}
 	// A router that is short of refusals makes its paths end a hop early.

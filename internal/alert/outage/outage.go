@@ -160,34 +160,48 @@ func (r Rule) Divide(cuts Cuts, claims []*Claim, followed []uint64, now route.Ti
 			rest = append(rest, c)
 		}
 	}
-	for {
-		var best Cuts
-		var most uint32
-		d.Doubtful = nil
-		for _, group := range r.groups(rest, now) {
-			if least := group.Least(); r.Matches(group, least) && least.Paths > most {
-				best, most = group, least.Paths
-			} else if r.Matches(group, group.Most()) {
-				d.Doubtful = append(d.Doubtful, group)
-			}
-		}
-		if best == nil {
-			for _, told := range d.Told {
-				told.countOnce()
-			}
-			r.addBeside(d.Told, claims, rest, now)
-			return d
-		}
-		claim := &Claim{}
-		claim.Add(best, now)
-		has := func(c Cut) bool { return claim.Has(c, r.Dead) }
-		others := rest.those(func(c Cut) bool { return !has(c) })
-		if d.New = append(d.New, rest.those(has)); len(others) == len(rest) || r.Whole && !best[0].Over {
-			d.New[len(d.New)-1], others = best, nil // no claim is large enough for all of it
-		}
-		rest = others
+	d.New, d.Doubtful, rest = r.find(rest, now)
+	for _, told := range d.Told {
+		told.countOnce()
 	}
+	r.addBeside(d.Told, claims, rest, now)
+	return d
 }
+
+// find takes outages out of some cuts, the largest first. Those that have no event make one, since nothing tells them apart.
+func (r Rule) find(cuts Cuts, now route.Time) (found, doubtful []Cuts, rest Cuts) {
+	var matching []Cuts
+	for _, group := range r.groups(cuts, now) {
+		if r.Matches(group, group.Least()) {
+			matching = append(matching, group)
+		} else if r.Matches(group, group.Most()) {
+			doubtful = append(doubtful, group)
+		}
+	}
+	if len(matching) == 0 {
+		return nil, doubtful, cuts
+	}
+	best := slices.MaxFunc(matching, func(a, b Cuts) int { return cmp.Compare(a.Least().Paths, b.Least().Paths) })
+	if best.Event() == 0 {
+		best = slices.Concat(slices.DeleteFunc(matching, func(group Cuts) bool { return group.Event() != 0 })...)
+	}
+	claim, own := &Claim{}, map[name]bool{}
+	claim.Add(best, now)
+	for _, c := range best {
+		own[c.name()] = true
+	}
+	has := func(c Cut) bool { return own[c.name()] || claim.Has(c, r.Dead) }
+	found, doubtful, rest = r.find(cuts.those(func(c Cut) bool { return !has(c) }), now)
+	return slices.Insert(found, 0, cuts.those(has)), doubtful, rest
+}
+
+type name struct {
+	vp    route.VP
+	dest  route.Addr
+	event uint64
+}
+
+func (c Cut) name() name { return name{c.VP, c.Dest, c.Event} }
 
 // countOnce takes the paths that a closed event has not seen back for those of the events that began since.
 func (cs Cuts) countOnce() {
