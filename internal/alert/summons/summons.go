@@ -101,8 +101,8 @@ func (s *Lists) Unserved() (vps []string) {
 	return vps
 }
 
-// Next takes up to so many paths from the shortest list, so that one customer's few do not wait for a whole event's.
-func (s *Lists) Next(vp string, most int) (dests []string, errand errandAt) {
+// Next takes up to so many paths from the lists in turn, the shortest first. One trace may be all that a customer's page waits for.
+func (s *Lists) Next(vp string, most int) (dests []string, errands []errandAt) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.lists[vp], func(_ string, l *summoned) bool { return len(l.dests) == 0 || time.Since(l.listed) > summonsLife })
@@ -112,12 +112,18 @@ func (s *Lists) Next(vp string, most int) (dests []string, errand errandAt) {
 		delete(s.serving, vp)
 		return nil, nil
 	}
-	shortest := slices.MinFunc(lists, func(a, b *summoned) int { return len(a.dests) - len(b.dests) })
-	dests = slices.Clone(shortest.dests[:min(len(shortest.dests), most)])
+	slices.SortFunc(lists, func(a, b *summoned) int { return len(a.dests) - len(b.dests) })
+	for turn := 0; turn < len(lists[len(lists)-1].dests) && len(dests) < most; turn++ {
+		for _, l := range lists {
+			if turn < len(l.dests) && len(dests) < most && !slices.Contains(dests, l.dests[turn]) {
+				dests, errands = append(dests, l.dests[turn]), append(errands, l.errand)
+			}
+		}
+	}
 	for _, l := range lists {
 		l.dests = slices.DeleteFunc(l.dests, func(other string) bool { return slices.Contains(dests, other) })
 	}
-	return dests, shortest.errand
+	return dests, errands
 }
 
 // Serve traces a vantage point's paths a few at a time, and rests as long as those took. That leaves at least half of any budget to the planner.
@@ -125,9 +131,9 @@ func (s *Lists) Serve(ctx context.Context, h host.Host, vp string) {
 	for more := true; more && ctx.Err() == nil; {
 		began := time.Now()
 		var traces sync.WaitGroup
-		dests, errand := s.Next(vp, TracesAtOnce)
-		wanting := context.WithValue(ctx, errandKey{}, errand)
-		for _, dest := range dests {
+		dests, errands := s.Next(vp, TracesAtOnce)
+		for i, dest := range dests {
+			wanting := context.WithValue(ctx, errandKey{}, errands[i])
 			traces.Go(func() {
 				_, _ = h.Trace(wanting, &api.TraceRequest{VantagePoint: vp, Destination: dest}) // one that fails is called again
 			})
