@@ -2226,7 +2226,7 @@ type ListPathsRequest struct {
 	OneIn uint32 `protobuf:"varint,14,opt,name=one_in,json=oneIn,proto3" json:"one_in,omitempty"`
 	// With event_id: this round of it; the latest if zero.
 	Round uint32 `protobuf:"varint,15,opt,name=round,proto3" json:"round,omitempty"`
-	// With event_id: only the paths that it left refused, looping or dark.
+	// Only the paths that are refused, looping or dark now, by their own traces. With event_id: those that it left so, traced or not.
 	Unreachable bool `protobuf:"varint,20,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Fill in each path's labels, origin and open events.
 	Labels        bool `protobuf:"varint,40,opt,name=labels,proto3" json:"labels,omitempty"`

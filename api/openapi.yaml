@@ -2401,7 +2401,7 @@ components:
         unreachable:
           type: boolean
           title: unreachable
-          description: 'With event_id: only the paths that it left refused, looping or dark.'
+          description: 'Only the paths that are refused, looping or dark now, by their own traces. With event_id: those that it left so, traced or not.'
         labels:
           type: boolean
           title: labels

@@ -68,7 +68,7 @@ Faults that independent models saw while testing format 3, and that have neither
 Each was seen on real programs, but has no script that repeats it, or was not followed up.
 
 - A path that was first discovered during an event got the detour or loop as its old route, and home as its new one (2 records of 6). A reply from after a repair was the proof for a second event (4 of 6).
-- With a failover every 8 s, a black hole of 30 s made no event at a budget of 30 (6 runs of 6), and some true routes were still `suspected` 100 s later.
+- With a failover every 8 s, a black hole often makes no event until the failovers stop, though it [pages](set-of-cut-paths.md). After one of 30 s, at a budget of 30, some true routes were still `suspected` 100 s later.
 - Two story tests pass on their two seeds and [fail on others](dividing-the-planner.md#a-random-stream-for-each-part-not-landed): a large site that is still in use passes for failed (5 of 40), and a path that stays cut off between two events gets the cut as its old route (1 of 30).
 - One handover to a standby took 26 s, while servers were paused.
 - When IPv6 went wholly silent and its targets had never answered, there was an event and no problem in `status` (once).

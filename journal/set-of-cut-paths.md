@@ -10,7 +10,7 @@
 | Steps of under a sixteenth of a rule never added up | A test |
 | A customer was paged for paths that were only inferred, and well | [A mock network](bugs/paged-on-inference.md) |
 
-Each earlier fix had been one more rule between events: sums of steps, spreads, hand-overs, pages beside, sequels, remnants. They took about 1,100 lines.
+Each earlier fix had been one more rule between events: sums of steps, spreads, hand-overs, pages beside, sequels, remnants. They took about 1,100 lines. What replaced them is no shorter, but it does more, and each part is about paths and not about a pair of events.
 
 ## Where the set lives
 
@@ -53,11 +53,25 @@ The old tests of sums and spreads were kept, and run against the new design. The
 | A path in two events counted twice | A cut names the earlier event too |
 | A claim that followed its paths to a new break swallowed the next fault there | It learns places only for 30 s |
 
+Two more came later. On a mock network, a second fault within the hold was claimed, since the undone event still seemed to have its paths. A path that is first found cut off after its event's end now goes by its place alone.
+And by reading: hosts that keep going away would each have raised an alert under a rule on one path, without bound.
+
 ## Inference
 
 Measured paths alone would never match a rule of 10,000 behind one prober. So an event adds the paths that it infers, but only as far as a random draw of them bears it out, by Wilson's bound at 95%.
 The draw begins during `wait`, with four paths, and doubles while the answer is open. Four dark of four vouch for 60% of the rest, and one of one for 27%.
 [The earlier try](bugs/paged-on-inference.md) waited for 16 traces after `wait`, and doubled the time to a page.
+
+On a mock network, a router dropped 12,000 paths of one prober. Among them were 24 customers' 64 each, and only 4 of another's. Each had a rule on 15. One run each:
+
+| | Probes a second | False page | True pages, in seconds from the fault |
+|---|---|---|---|
+| 0.4.0 | 100 | after 24 s | all at 24 |
+| The draw | 100 | none | 3 at 23, 13 by 94, and 11 not within 100 |
+| The draw, with each rule served in turn | 100 | none | 15 at 22, and all by 29 |
+| The same | 300 | none | 21 at 20, and the last at 46 |
+
+The wrong guess was that tracing was slow, as the earlier try had concluded. A batch of traces came from one asker's list alone, so it had four paths where it could have had sixteen.
 
 | Rejected on paper | Why |
 |---|---|
@@ -71,6 +85,11 @@ A round that closes before anything can be confirmed is still told by its worst,
 
 It still waits for each path's own check, for ten minutes at most. Closing on the share that has been checked looked sound: with 80% checked and back, five dark ones hide once in 3,000 times.
 But a dark path never passes its check, so the checked ones are no draw. An old test, with 190 of 200 back and 10 that never answer, shows just that. The alert now says "recovering: N of M paths checked, all back".
+
+## Looking again at a change
+
+The page no longer needs an event, but the place and the inferred paths do. The planner now rules again on the changes that cut three paths of a vantage point off at one hop and found no event.
+It does so on the cluster's clock, so that the shards speak together, at intervals that double. In a story with a black hole and eleven elections, no event came in 2 seeds of 2 before, and one comes in both now.
 
 ## What stayed
 
