@@ -22,8 +22,8 @@ type backlog struct {
 	// best is the highest worth of any site's samples, as of bestAt.
 	best   float64
 	bestAt route.Time
-	// bursts is the time until which their trickle is spent.
-	bursts route.Time
+	// bursts and rechecks are the times until which their trickles are spent.
+	bursts, rechecks route.Time
 }
 
 // IsBacklog reports whether so many groups that need samples would be one.

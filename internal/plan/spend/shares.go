@@ -136,12 +136,12 @@ func (v *Prober) ForSweeps(now route.Time, part float64, next NextTask) NextTask
 }
 
 // AffordsRecheck reports whether one more path can be asked again, and counts it if so. Pressing samples slow all but
-// timely ones, and a backlog slows them further unless the event is young.
-func (v *Prober) AffordsRecheck(now route.Time, timely, young bool) bool {
+// timely ones. A backlog leaves a trickle to those that come in a flood, so that they do not crowd out the others.
+func (v *Prober) AffordsRecheck(now route.Time, timely, flood bool) bool {
 	share := recheckShare
 	if v.IsPressed(now) && !timely {
-		if share /= 3; !young {
-			share = v.trickle(now, share)
+		if share /= 3; flood && v.HasBacklog(now) && !Allow(&v.backlog.rechecks, now, trickleShare*float64(v.budget)+1) {
+			return false
 		}
 	}
 	// The traces that checks lead to are charged without asking, and one event's must not silence the next one's panel.

@@ -50,7 +50,7 @@ func (e *Panel) lookerOf(h *site.Holding) *looker { return &looker{h, e, h.Vanta
 
 // affords reports whether the vantage point can take one more check.
 func (a *looker) affords(now route.Time) bool {
-	return a.v.AffordsRecheck(now, a.e.Stirring(now), a.e.Young(now))
+	return a.v.AffordsRecheck(now, a.e.Stirring(now), now.Sub(a.e.Hurried()) < scene.RecantAfter && !a.e.Young(now))
 }
 
 // affordsLook is like affords, but a look for returning paths does not queue behind the other checks.
