@@ -123,8 +123,12 @@ func (a *looker) lookByTrace(d routeset.Dest, done func(route.Time, route.Route)
 	})
 }
 
-// traceForPanel costs more looks than one.
 func (a *looker) traceForPanel(d routeset.Dest, done func(route.Time, *route.Trace)) {
+	a.v.Urge(a.panelTrace(d, done))
+}
+
+// panelTrace costs more looks than one.
+func (a *looker) panelTrace(d routeset.Dest, done func(route.Time, *route.Trace)) spend.Task {
 	a.v.ChargeTrace()
 	e, job := a.e, spend.TraceTask(d, 0, probe.Verify)
 	job.Done = func(now route.Time, f *shard.Finding) {
@@ -132,8 +136,8 @@ func (a *looker) traceForPanel(d routeset.Dest, done func(route.Time, *route.Tra
 			done(now, f.Result.Trace)
 		}
 	}
-	a.v.Urge(job)
 	e.credit--
+	return job
 }
 
 // carriedSite reports whether a trace took one of the event's hops from the stored route, to spare its router. It then shows no return.

@@ -23,7 +23,8 @@ type Panel struct {
 	// ebbed says that the event was ebbing at the last look.
 	ebbed bool
 	// vouched and belied are when a trace last bore out a check that had found a path back, and when one did not.
-	vouched, belied route.Time
+	// vouching is when the trace that is awaited was queued.
+	vouched, belied, vouching route.Time
 	// returns counts the latest looks that found a path back, and witnesses those that found it on a hop which it had lost.
 	// bypasses counts the traces that got round an outage instead.
 	returns, witnesses, bypasses float64

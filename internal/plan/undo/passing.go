@@ -6,6 +6,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/site"
+	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -45,7 +46,14 @@ func (a *looker) foundAtSite(now route.Time, t *site.Part, d routeset.Dest) {
 	if now.Sub(e.belied) >= term.VouchLife {
 		e.Stir(now)
 	}
-	a.traceForPanel(d, func(now route.Time, trace *route.Trace) {
+	// One trace bears out all the looks after it. So where looks have queued up for seconds, one goes ahead of them and no other follows.
+	swamped := a.v.Swamped()
+	if swamped && now.Sub(e.vouching) < spend.JobLife {
+		return
+	}
+	e.vouching = now
+	job := a.panelTrace(d, func(now route.Time, trace *route.Trace) {
+		e.vouching = 0
 		if r := trace.Route; a.onlyPasses(d, r) {
 			e.vouched, e.belied = 0, now
 			e.looked(now, false)
@@ -54,4 +62,6 @@ func (a *looker) foundAtSite(now route.Time, t *site.Part, d routeset.Dest) {
 			back(now)
 		}
 	})
+	job.Ahead = swamped
+	a.v.Urge(job)
 }
