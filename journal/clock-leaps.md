@@ -35,6 +35,9 @@ A cluster with a key and no prober that was off for over two days needs one comm
 
 ## What is left
 
+An independent model showed both edges. With no caller for 10 s, a day's error is kept. And after a true day off, a sole caller that is a day behind holds the clock back, until more callers are right than wrong.
+Three servers against one caller look the same in both cases. Counting the servers as one more vote would let a command on a wrong server decide, so we chose to lag.
+
 If the callers share the servers' wrong time, it is believed. So it is at a founding, where there is no log, though a key that is over a day from the clock founds nothing.
 
 ## Tests

@@ -21,17 +21,20 @@ The catalog already noted when the first prober came, so nothing new is logged.
 
 A backup names its cluster and that one's servers. Each restored server calls them every second, and learns of members that were added since.
 
-- While one says that its catalog has a leader, and no prober has come, the restored cluster is a *copy*. It refuses writes and probers, so it cannot come into use, and it sends no alerts. Writes wait for the first round of calls, a second at most.
+- Once one has said that its catalog has a leader, and no prober has come, the restored server is a *copy* until it is restarted. It refuses writes and probers, so it cannot come into use, and it sends no alerts. Writes wait for the first round of calls, a second at most.
 - Once a prober has come, the calls say so. An old server that hears one is *replaced*, and serves only its status and a backup.
 
-Either role lapses 10 s after the last call. We first meant a replaced server to exit and mark its disk. But a lone restored server at a member's address already exits when the old cluster claims it, so both could have stopped for good.
+Both roles at first lapsed 10 s after the last call. An independent model then pointed a test prober at a drill, and cut the copy off for 20 s. It came into use, and stopped production when the cut healed.
+Silence is no operator's act, so a copy now stays one. We did not store that: whoever had forgotten an old server would have had to restore again, where a restart will do.
+
+Being replaced still lapses. We first meant a replaced server to exit and mark its disk. But a lone restored server at a member's address already exits when the old cluster claims it, so both could have stopped for good.
 A role that lapses also makes a mistake cheap: stop the wrong cluster, and the right one goes on.
 
 ## What is left
 
 - Two clusters that cannot reach each other both take writes. No protocol can help that, short of a third party. The old one's writes stay in its directories, and its backup still works.
 - An old server that starts takes writes for up to a second, until the next call.
-- A drill on a closed network, with a prober and the production key, replaces production if the two are then connected, until it is stopped. The manual says to give such a copy another key.
+- A drill that starts out of production's reach, with a prober and the production key, replaces production if the two are then connected, until it is stopped. The manual says to give such a copy another key.
 - Two restores of one backup do not know of each other. The calls end after 30 days without an answer, since the addresses may be given to others.
 
 ## Tests

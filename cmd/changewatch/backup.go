@@ -42,7 +42,7 @@ func (c *restoreCmd) Run() error {
 		return fmt.Errorf("restoring %s: %w", name, err)
 	}
 	fmt.Println("Restored. Start the server with the same flags; the other peers must start empty.")
-	fmt.Println("First stop any server that is left of the lost cluster: while that works, this one only answers reads. Probing goes on within 10 s, with the backup's destinations. " +
+	fmt.Println("First stop any server that is left of the lost cluster: if this one finds it working, it only answers reads. Probing goes on within 10 s, with the backup's destinations. " +
 		"Exclusions, pauses and lower budgets made since come back only if a prober remembers them: check `changewatch status`.")
 	if c.ClusterKey != "" && !c.KeepCredentials {
 		fmt.Println("Earlier tokens and enrolments have ended. Make an admin token with `changewatch tokens create NAME --role admin --cluster-key FILE`, and restart the probers with a new join token.")

@@ -48,7 +48,7 @@ func TestARestoredClusterTakesNoWritesWhileItsSourceWorks(t *testing.T) {
 	old := servertest.Start(t, 1, server.Config{Shards: 1})
 	restored := restoredFrom(t, backupOf(t, old))
 	restored.AwaitReady()
-	why := "still works, at " + old.Addresses[0]
+	why := "still working, at " + old.Addresses[0]
 	if write, sync, read := refusals(t, restored); !says(write, why) || !says(sync, why) || read != nil {
 		t.Errorf("the copy says %v to a write, %v to a prober and %v to a read", write, sync, read)
 	}
@@ -57,6 +57,8 @@ func TestARestoredClusterTakesNoWritesWhileItsSourceWorks(t *testing.T) {
 	}
 	must(old.Client.SetPaused(t.Context(), &api.SetPausedRequest{Paused: true}))
 	old.Stop(0)
+	restored.Stop(0)
+	restored.Run(0)
 	awaitWrites(t, restored)
 }
 

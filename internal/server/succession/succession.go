@@ -1,8 +1,7 @@
 // Package succession keeps a restored cluster, and the one that its backup came from, from both taking writes.
 //
-// The restored servers keep calling the old ones. While those work, the restored cluster is only a copy, as in a drill, and takes no writes.
-// If a prober comes to it while they do not, it has replaced them. They then serve nothing for as long as it calls.
-// Nothing here is for good: stop either cluster, and the other goes on.
+// The restored servers keep calling the old ones. One that has seen those work is only a copy, as in a drill, and takes no writes until it is restarted.
+// If a prober comes first, the restored cluster has replaced them. They then serve nothing for as long as it calls.
 package succession
 
 import (
@@ -16,7 +15,7 @@ import (
 
 const (
 	callEvery = time.Second
-	// heardFor outlasts an election, and a few calls that fail.
+	// heardFor outlasts a restart, and a few calls that fail.
 	heardFor = 10 * time.Second
 	// calledFor is how long a cluster that is in use calls addresses at which no old server answers. They may be given to others.
 	calledFor = 30 * 24 * time.Hour
@@ -87,11 +86,11 @@ func (w *Watch) Role() (Role, string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
-	case w.role == Sole || w.Now() >= w.until:
+	case w.role == Sole || w.role == Replaced && w.Now() >= w.until:
 		return Sole, ""
 	case w.role == Copy:
-		return Copy, fmt.Sprintf("This cluster was restored from one that still works, at %s, so it takes no writes or results and sends no alerts. "+
-			"To replace that one, stop its servers.", w.rival)
+		return Copy, fmt.Sprintf("This cluster was restored from one that was still working, at %s, so it takes no writes or results and sends no alerts. "+
+			"To replace that one, stop its servers, and then restart these.", w.rival)
 	}
 	return Replaced, fmt.Sprintf("This cluster was replaced by a restore of its backup, at %s, so it serves nothing. "+
 		"Stop its servers; `changewatch backup` or `salvage` can still read what it took meanwhile. If the restore was a mistake, stop that cluster.", w.rival)
@@ -170,7 +169,9 @@ func (w *Watch) round(ctx context.Context, own View) (answered bool) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.looked = true
+	if w.looked = true; own.InUse && w.role == Copy { // this server's catalog did not yet say so
+		w.role = Sole
+	}
 	return answered
 }
 

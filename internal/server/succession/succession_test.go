@@ -49,7 +49,7 @@ func roles(watches ...*Watch) (all []Role) {
 	return all
 }
 
-func TestOfTwoClustersThatMeetOneGivesWayUntilTheyPart(t *testing.T) {
+func TestOfTwoClustersThatMeetOneGivesWay(t *testing.T) {
 	for name, c := range map[string]struct {
 		works, inUse bool
 		want         []Role
@@ -70,7 +70,7 @@ func TestOfTwoClustersThatMeetOneGivesWayUntilTheyPart(t *testing.T) {
 				t.Errorf("%s: the roles are %v", name, roles(all...))
 			}
 			w.cut.Store(true)
-			if time.Sleep(heardFor + callEvery); slices.Max(roles(all...)) != Sole {
+			if time.Sleep(heardFor + callEvery); !slices.Equal(roles(all...), []Role{c.want[0], Sole, Sole, Sole}) { // a cut does not promote a copy
 				t.Errorf("%s: once apart, the roles are %v", name, roles(all...))
 			}
 		})
@@ -87,7 +87,8 @@ func TestAddressesAreNotCalledForEver(t *testing.T) {
 func TestWorkIsDoneOnlyWhileSole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{servers: map[string]*Watch{}}
-		s := w.add(restored(false, 0))
+		var inUse atomic.Bool // a server that has just started does not know yet
+		s := w.add(func() View { return restored(inUse.Load(), 0)() })
 		w.add(old("a", true, "a"))
 		var begun, ended atomic.Int64
 		ctx, stop := context.WithCancel(t.Context())
@@ -97,12 +98,17 @@ func TestWorkIsDoneOnlyWhileSole(t *testing.T) {
 			<-ctx.Done()
 			ended.Add(1)
 		})
-		for i, want := range [][2]int64{{0, 0}, {1, 0}, {1, 1}, {2, 1}} {
-			w.cut.Store(i%2 == 1)
-			if time.Sleep(time.Minute); [2]int64{begun.Load(), ended.Load()} != want {
-				t.Errorf("in minute %d it has begun %d times, and ended %d", i, begun.Load(), ended.Load())
+		want := func(when string, after time.Duration, counts [2]int64) {
+			if time.Sleep(after); [2]int64{begun.Load(), ended.Load()} != counts {
+				t.Errorf("%s, it has begun %d times, and ended %d", when, begun.Load(), ended.Load())
 			}
 		}
+		want("as a copy", time.Minute, [2]int64{0, 0})
+		inUse.Store(true)
+		want("once it is known to be in use", 2*callEvery, [2]int64{1, 0})
+		_, _ = s.Answer(ctx, &Call{Source: 2, From: "newer", Replaces: true})
+		want("once it is replaced in turn", callEvery, [2]int64{1, 1})
+		want("once those calls have stopped", heardFor, [2]int64{2, 1})
 		stop()
 		time.Sleep(time.Second)
 	})
