@@ -30,6 +30,8 @@ type question struct {
 	second int
 	// toEnd says that it asks only whether the destination answers.
 	toEnd bool
+	// drawnBy is the part, if any, that picked it as a sample. That may be at an earlier hop.
+	drawnBy *Part
 }
 
 // aim says what a check is for.
@@ -213,6 +215,12 @@ func (x *question) judge(now route.Time, f *shard.Finding) reading {
 	return gone
 }
 
+// oneSided reports whether the check could only have shown a move: away from the site's own TTL, a path that is
+// expected to have moved is not taken to have stayed. Such a sample would bear out any belief.
+func (x *question) oneSided() bool {
+	return int(x.ttls[0]) != x.own && x.chance(x.member) >= retractAt && !x.q.Dark && x.q.model.Fresh().Stayed > 0
+}
+
 // asOf returns the time by which the site judges the reply. A vantage point that has been away begins its search when it returns.
 func (x *question) asOf(now route.Time) route.Time {
 	if x.v.Returned() <= x.q.Seen || x.group(x.member).standing != inDoubt {
@@ -237,11 +245,14 @@ func (x *question) task(purpose probe.Purpose, fair bool, done func(reading)) sp
 		if f == nil || x.e.Over() {
 			return
 		}
+		if x.oneSided() {
+			fair, x.drawnBy = false, nil
+		}
 		i, found := x.member, x.read(now, f)
 		switch {
 		case found == inPlace && !x.e.Ebbing(now):
 			x.record(now, i, f.Result.At, stayed, fair)
-			x.share(now, i, f.Result.At, stayed, fair)
+			x.share(now, i, f.Result.At, stayed, x.drawnBy)
 		case found == gone && f.Result.Hop.Answers():
 			if int(f.Result.TTL) == x.own {
 				x.offHop.Add(uint32(f.Dest))
@@ -253,7 +264,7 @@ func (x *question) task(purpose probe.Purpose, fair bool, done func(reading)) sp
 			}
 			x.holdProof(now, f)
 			x.record(now, i, f.Result.At, checked, fair)
-			x.share(now, i, f.Result.At, checked, fair)
+			x.share(now, i, f.Result.At, checked, x.drawnBy)
 		case found == gone:
 			x.offHop.Add(uint32(f.Dest))
 			x.record(now, i, f.Result.At, dark, fair)

@@ -77,7 +77,7 @@ func (q *Inquiry) restart() {
 		return
 	}
 	q.model.Restart()
-	q.stale, q.stays = true, nil
+	q.stale, q.stays, q.firstAssessed = true, nil, 0
 	for _, part := range q.parts {
 		if part != nil {
 			part.forgetStays()

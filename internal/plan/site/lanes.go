@@ -76,7 +76,7 @@ func (t *Part) nextSample(now route.Time, u pace.Urgency) (spend.Task, bool) {
 			x, ok = t.ask(now, i, toLearn, u)
 		}
 		if ok {
-			t.q.sent++
+			t.q.sent, x.drawnBy = t.q.sent+1, t
 			return x.task(probe.Reach, true, nil), true
 		}
 		t.picks, refused = append(t.picks, i), refused+1

@@ -205,11 +205,12 @@ func (t *Part) deepest(i int32) (*Part, int32) {
 	return deepest, at
 }
 
-// share records a sample in the event's other parts that it speaks for.
-func (t *Part) share(now route.Time, i int32, at route.Time, m mark, fair bool) {
+// share records a sample in the event's other parts that it speaks for. It is fair only in the part that drew it:
+// the paths that a busy hop shares with an emptied link have all moved, and say nothing of its others.
+func (t *Part) share(now route.Time, i int32, at route.Time, m mark, drawnBy *Part) {
 	for o, j := range t.fellows(i) {
 		if m.moved() || o.group(j).ttl <= t.group(i).ttl && !o.q.failed() {
-			o.record(now, j, at, m, fair)
+			o.record(now, j, at, m, o == drawnBy)
 		}
 	}
 }
