@@ -11,9 +11,11 @@ import (
 // Place is a site with what its changes have in common.
 type Place struct {
 	Site
-	// breaks counts those of its changes that cut a route short.
-	changes, breaks int
-	barriers        []Barrier
+	// breaks counts those of its changes that cut a route short, and kept those that got through by the same ASes.
+	changes, breaks, kept int
+	barriers              []Barrier
+	// looped says that its only change is a loop, which the first that is none replaces.
+	looped bool
 	// marks counts the changes with each mark, and order lists those marks as they came.
 	marks map[Mark]int
 	order []Mark
@@ -47,8 +49,8 @@ func NewPlace(s Site, novel ...Mark) *Place {
 // Add takes in a change of one of its paths, and reports whether it was still wanted.
 func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 	// The first show where routes broke, and the latest where they have settled.
-	const first, kept = 6, 24
-	if len(p.Traces) == kept {
+	const first, most = 6, 24
+	if len(p.Traces) == most {
 		p.Traces = slices.Delete(p.Traces, first, first+1)
 	}
 	p.Traces, p.Traced = append(p.Traces, *c), p.Traced+1
@@ -56,13 +58,21 @@ func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 	if p.changes >= mostChanges || p.changes > 0 && c.New.Stop == route.Loop {
 		return false
 	}
+	if p.looped && c.New.Stop != route.Loop {
+		p.changes, p.breaks, p.order, p.marks = 0, 0, nil, map[Mark]int{}
+	}
+	p.looped = c.New.Stop == route.Loop
 	if p.changes++; c.Breaks() {
 		p.breaks++
 	}
 	if b, ok := c.Barrier(); ok {
 		p.barriers = with(p.barriers, b)
 	}
-	for _, m := range c.Marks(asOf) {
+	marks := c.Marks(asOf)
+	if !c.New.Stop.Broken() && !slices.ContainsFunc(marks, Mark.IsBorder) {
+		p.kept++
+	}
+	for _, m := range marks {
 		if p.marks[m]++; p.marks[m] == 1 {
 			p.order = append(p.order, m)
 		}
@@ -94,17 +104,53 @@ func (p *Place) Cut() bool { return 2*p.breaks > p.changes }
 // Joined reports whether any of its paths have been seen to join a hop.
 func (p *Place) Joined(hop route.Addr) bool { return p.marks[Mark{Hop: hop, Joined: true}] > 0 }
 
-// beside reports whether two places are near enough to be one link's two directions or families, or one router's links.
+// inside reports whether a place's traces rule out a change between ASes: most paths keep the ASes that they had.
+func (p *Place) inside() bool { return 2*p.kept > p.changes }
+
+// mayBeFault reports whether a link or router at another place can be the cause of this one, as far as this one shows.
+// Its paths may all have left a border only if it is itself a link that has been dead since then.
+func (p *Place) mayBeFault(o *Place) bool {
+	const several = 4 // while routers converge, a path may keep a border that it is about to leave
+	return p.inside() && (p.changes >= several || p.Empty() && o.inside()) || p.dead() && p.Held.Sub(o.Seen) <= clearly
+}
+
+// dead reports whether a link had lost its paths by the first look, as one that fails has. A session's leave one by one.
+func (p *Place) dead() bool { return p.Cell.Wide() && p.Empty() && !p.drained() }
+
+func (p *Place) drained() bool { return 8*p.First.Stayed > p.First.Moved }
+
+// policy reports whether a cause is a change between ASes: most of its paths have left or joined one border,
+// and many of those from links that were still in use. No link or router has then failed.
+func (c Cause) policy() bool {
+	explains, moved, drained := c.explains(), float64(c.Moved()), 0.0
+	for _, p := range c {
+		if p.Cell.Wide() && p.drained() && !p.inside() && !p.Dark {
+			drained += float64(p.Moved)
+		}
+	}
+	for m, paths := range explains {
+		if m.IsBorder() && paths >= common*moved && 5*drained > moved {
+			return true
+		}
+	}
+	return false
+}
+
+// alike reports whether two places have the paths of one origin, or have both left a border that one of them lies on.
+func (p *Place) alike(o *Place) bool {
+	if !p.Cell.Wide() && !o.Cell.Wide() {
+		return p.Cell.Origin == o.Cell.Origin
+	}
+	left := func(b atlas.Border) bool { return p.has(Mark{Border: b}) && o.has(Mark{Border: b}) }
+	return p.Cell.Wide() && slices.ContainsFunc(p.borders, left) || o.Cell.Wide() && slices.ContainsFunc(o.borders, left)
+}
+
+// beside reports whether two places can be one link's two directions or families, or one router's links.
 func (p *Place) beside(o *Place) bool {
 	near := p.as != 0 && p.as == o.as || slices.ContainsFunc(p.borders, o.on) || overlap(p.local.hops, o.local.hops)
-	switch {
-	case !p.Cell.Wide() && !o.Cell.Wide():
-		return p.Cell.Origin == o.Cell.Origin
-	case p.Cell.Wide() && o.Cell.Wide():
-		return near
-	}
 	// A link's other direction may carry one origin's paths alone.
-	return near && p.Empty() && o.Empty() && !p.Cell.Dest.Answers() && !o.Cell.Dest.Answers()
+	narrow := (p.Cell.Wide() || o.Cell.Wide()) && p.Empty() && o.Empty() && !p.Cell.Dest.Answers() && !o.Cell.Dest.Answers()
+	return near && (p.Cell.Wide() && o.Cell.Wide() || narrow) && p.mayBeFault(o) && o.mayBeFault(p)
 }
 
 // darkBeside reports whether two places drop packets at once, or in one AS. That is too rare to happen twice.
@@ -118,7 +164,7 @@ func (p *Place) darkBeside(o *Place) bool {
 
 // failedBeside reports whether two links of one AS have lost all their paths, and neither has answered since the first did.
 func (p *Place) failedBeside(o *Place) bool {
-	if p.as == 0 || p.as != o.as || !p.Cell.Wide() || !o.Cell.Wide() || !p.Empty() || !o.Empty() || p.Joined(o.Cell.Hop) || o.Joined(p.Cell.Hop) {
+	if p.as == 0 || p.as != o.as || !p.Cell.Wide() || !o.Cell.Wide() || !p.Empty() || !o.Empty() || p.Joined(o.Cell.Hop) || o.Joined(p.Cell.Hop) || !p.mayBeFault(o) || !o.mayBeFault(p) {
 		return false
 	}
 	if p.Seen < o.Seen {
@@ -137,10 +183,12 @@ func (p *Place) yieldsTo(o *Place) bool {
 	return p.First.Stayed > 0 && !p.Cut() && o.Cell.Wide() && o.First.Stayed == 0 && o.Empty() && o.Seen <= p.Seen
 }
 
+// clearly allows for replies that were on their way.
+const clearly = time.Second / 2
+
 // outlived reports whether two links have lost all their paths, and this one still answered well after the other had.
 // A link's two ends, or a router's links, fall silent together. One that still had paths at its first sign has no such time.
 func (p *Place) outlived(o *Place) bool {
-	const clearly = time.Second / 2 // for replies that were on their way
 	return o.Cell.Wide() && o.Empty() && 4*o.First.Stayed <= o.First.Moved && p.Held.Sub(o.Seen) > clearly
 }
 

@@ -15,7 +15,9 @@ func TestAHopThatLosesSomePathsJustAfterALinkOfItsASFailsIsPartOfThat(t *testing
 		s := cause.NewSite(cause.Cell{Hop: route.AddrOf(netip.MustParseAddr(hop))}, route.Time(0).Add(time.Hour+after))
 		s.Paths, s.Moved, s.First = paths, paths*int(first.Moved)/first.Total(), first
 		p := cause.NewPlace(s)
-		p.Add(&cause.Change{}, func(route.Addr) route.ASN { return 64500 })
+		for range 4 {
+			p.Add(&cause.Change{}, func(route.Addr) route.ASN { return 64500 })
+		}
 		return cause.Cause{p}
 	}
 	pace, link := cause.Pace(100*time.Second), place("240.0.0.1", 0, 12000, belief.Count{Moved: 30})
