@@ -20,7 +20,7 @@ type Atlas struct {
 	hops []hop // by HopID
 	// within lists each AS's hops.
 	within  map[route.ASN][]routeset.HopID
-	borders map[Border]bool
+	borders map[Border]int
 	classes
 }
 
@@ -62,7 +62,7 @@ func Blank(table *routeset.Table, asOf func(route.Addr) route.ASN) *Atlas {
 
 // Draw makes an atlas of the sets' trees. It calls pause between small pieces of work, during which the table may grow.
 func Draw(table *routeset.Table, sets []*routeset.Set, asOf func(route.Addr) route.ASN, pause func()) *Atlas {
-	a := &Atlas{table: table, asOf: asOf, sets: sets, hops: make([]hop, table.Hops()), borders: map[Border]bool{}}
+	a := &Atlas{table: table, asOf: asOf, sets: sets, hops: make([]hop, table.Hops()), borders: map[Border]int{}}
 	trees := make([]*routeset.Tree, len(sets))
 	for i, set := range sets {
 		trees[i] = set.Tree()
@@ -95,7 +95,7 @@ func Draw(table *routeset.Table, sets []*routeset.Set, asOf func(route.Addr) rou
 				h.unseen = before
 			}
 			if from := a.hops[before].as; from != h.as {
-				a.borders[BorderOf(from, h.as)] = true
+				a.borders[BorderOf(from, h.as)] += int(paths)
 			}
 		}
 	}
@@ -162,7 +162,10 @@ func (a *Atlas) Behind(id routeset.HopID) routeset.HopID {
 }
 
 // Crossed reports whether any route crosses a border.
-func (a *Atlas) Crossed(b Border) bool { return a.borders[b] }
+func (a *Atlas) Crossed(b Border) bool { return a.borders[b] > 0 }
+
+// Carried returns how many of the trees' paths cross a border, either way.
+func (a *Atlas) Carried(b Border) int { return a.borders[b] }
 
 // Within returns the hops that an AS owns, or that lead into it or out of it.
 func (a *Atlas) Within(as route.ASN) []routeset.HopID { return a.within[as] }

@@ -38,14 +38,34 @@ const (
 	varied = 8
 )
 
+// Traffic is how many stored routes cross each border, as far as that is known.
+type Traffic map[atlas.Border]int
+
+// onTheWay reports whether a cause's paths have left a border only because it lay on their way to another, or on from it.
+// Most of the paths that cross it have then stayed. Events that have nothing to do with each other share such borders.
+func (t Traffic) onTheWay(m Mark, explains map[Mark]float64) bool {
+	const slight, plain, apart = 0.03, 0.45, 3
+	if m.Joined || t[m.Border] == 0 {
+		return false
+	}
+	share := explains[m] / float64(t[m.Border])
+	for o, paths := range explains {
+		if !o.Joined && t[o.Border] > 0 && paths >= common*explains[m] && min(paths/float64(t[o.Border]), plain) > apart*share {
+			return true
+		}
+	}
+	return share < slight
+}
+
 // Explain gives each place the marks that explain most of the whole cause, and reports whether any place's have changed.
-func (c Cause) Explain() (changed bool) {
+func (c Cause) Explain(traffic Traffic) (changed bool) {
 	explains, moved := c.explains(), c.Moved()
 	for _, p := range c {
 		if p.changes == 0 || p.resumed && p.changes < varied {
 			continue
 		}
 		keys, best := p.candidates(explains), 0.0
+		keys = slices.DeleteFunc(keys, func(k Key) bool { return k.Origin == 0 && traffic.onTheWay(k.Mark, explains) })
 		for _, k := range keys {
 			best = max(best, explains[k.Mark])
 		}

@@ -51,6 +51,11 @@ func (c *Change) Marks(asOf func(route.Addr) route.ASN) (marks []Mark) {
 	return marks
 }
 
+// Borders returns all that a change's old route crossed.
+func (c *Change) Borders(asOf func(route.Addr) route.ASN) []atlas.Border {
+	return borders(c.Old, c.Dest, asOf)
+}
+
 // stretch returns one side of a zone, with the hops on either side.
 func stretch(r route.Route, at, hops int) route.Route {
 	if at+hops+1 < len(r.Hops) {

@@ -47,6 +47,9 @@ func (p *Triage) CallRoll(now route.Time, call *pool.Call) {
 	r.answer.Known = slices.DeleteFunc(c.Marks(p.Atlas.AS), func(m cause.Mark) bool {
 		return !m.Joined || !p.Atlas.Crossed(m.Border) && p.Atlas.Paths(p.Atlas.ID(m.Hop)) == 0
 	})
+	for _, b := range c.Borders(p.Atlas.AS) {
+		r.answer.Crossings = append(r.answer.Crossings, pool.Crossing{Border: b, Paths: p.Atlas.Carried(b)})
+	}
 	d, tracked := p.Table.DestOf(c.Dest)
 	if tracked && call.Imported {
 		r.answer.Votes = p.evidence.ZoneVotes(d, c.Zone)
