@@ -104,14 +104,14 @@ func (p *Place) Cut() bool { return 2*p.breaks > p.changes }
 // Joined reports whether any of its paths have been seen to join a hop.
 func (p *Place) Joined(hop route.Addr) bool { return p.marks[Mark{Hop: hop, Joined: true}] > 0 }
 
-// inside reports whether a place's traces rule out a change between ASes: most paths keep the ASes that they had.
-func (p *Place) inside() bool { return 2*p.kept > p.changes }
+// Inside reports whether a place's traces rule out a change between ASes: most paths keep the ASes that they had.
+func (p *Place) Inside() bool { return 2*p.kept > p.changes }
 
 // mayBeFault reports whether a link or router at another place can be the cause of this one, as far as this one shows.
 // Its paths may all have left a border only if it is itself a link that has been dead since then.
 func (p *Place) mayBeFault(o *Place) bool {
 	const several = 4 // while routers converge, a path may keep a border that it is about to leave
-	return p.inside() && (p.changes >= several || p.Empty() && o.inside()) || p.dead() && p.Held.Sub(o.Seen) <= clearly
+	return p.Inside() && (p.changes >= several || p.Empty() && o.Inside()) || p.dead() && p.Held.Sub(o.Seen) <= clearly
 }
 
 // dead reports whether a link had lost its paths by the first look, as one that fails has. A session's leave one by one.
@@ -124,7 +124,7 @@ func (p *Place) drained() bool { return 8*p.First.Stayed > p.First.Moved }
 func (c Cause) policy() bool {
 	explains, moved, drained := c.explains(), float64(c.Moved()), 0.0
 	for _, p := range c {
-		if p.Cell.Wide() && p.drained() && !p.inside() && !p.Dark {
+		if p.Cell.Wide() && p.drained() && !p.Inside() && !p.Dark {
 			drained += float64(p.Moved)
 		}
 	}

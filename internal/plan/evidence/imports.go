@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/plan/pool"
@@ -125,6 +126,9 @@ func (p *Reader) votes(d routeset.Dest, siblings bool, old route.Addr, others ..
 // ZoneVotes says how usual a zone's old way was among the like routes that came to its branch.
 func (p *Reader) ZoneVotes(d routeset.Dest, z route.Zone) pool.Votes {
 	left := z.Left()
+	if len(left) > 0 && z.Join != p.Table.Addr(d) && p.interior(z) {
+		return p.stretchVotes(z)
+	}
 	if len(left) == 0 || !z.Branch.Answers() || left[0] == p.Table.Addr(d) {
 		return pool.Votes{}
 	}
@@ -134,6 +138,33 @@ func (p *Reader) ZoneVotes(d routeset.Dest, z route.Zone) pool.Votes {
 		next = z.New[0]
 	}
 	return p.votes(d, true, left[0], z.Branch, next)
+}
+
+// interior reports whether both sides of a zone lead from one router of an AS to another, and stay in it.
+func (p *Reader) interior(z route.Zone) bool {
+	as := p.Atlas.AS(z.Join)
+	return as != 0 && !slices.ContainsFunc(slices.Concat(z.Old, z.New), func(h route.Addr) bool { return h.Answers() && p.Atlas.AS(h) != as })
+}
+
+// stretchVotes counts the trees' routes that come to a zone's join by either of its sides, and those that take the old.
+// Inside an AS, the way between two routers does not depend on the destination, so all of them are like routes.
+func (p *Reader) stretchVotes(z route.Zone) (votes pool.Votes) {
+	old, other := p.Atlas.ID(z.Left()[0]), p.Atlas.ID(cmp.Or(append(z.Joined(), z.Branch)...))
+	for _, v := range p.vantages {
+		tree := v.Routes.Tree()
+		for _, end := range tree.FindID(p.Atlas.ID(z.Join)) {
+			p.Worked(1)
+			for n, back := tree.Parent(end), max(len(z.Old), len(z.New)); n != 0 && back >= 0; n, back = tree.Parent(n), back-1 {
+				if id := tree.HopID(n); id != 0 && (id == old || id == other) {
+					if votes.Came += tree.Size(end); id == old {
+						votes.Old += tree.Size(end)
+					}
+					break
+				}
+			}
+		}
+	}
+	return votes
 }
 
 // Unattested reports whether a path's siblings are not stored on a zone's old way.
