@@ -111,11 +111,19 @@ func (p *Place) Inside() bool { return 2*p.kept > p.changes }
 // Its paths may all have left a border only if it is itself a link that has been dead since then.
 func (p *Place) mayBeFault(o *Place) bool {
 	const several = 4 // while routers converge, a path may keep a border that it is about to leave
-	return p.Inside() && (p.changes >= several || p.Empty() && o.Inside()) || p.dead() && p.Held.Sub(o.Seen) <= clearly
+	return p.Inside() && (p.changes >= several || p.Empty() && o.Inside()) || p.dead() && p.lastInUse().Sub(o.Seen) <= clearly
 }
 
 // dead reports whether a link had lost its paths by the first look, as one that fails has. A session's leave one by one.
 func (p *Place) dead() bool { return p.Cell.Wide() && p.Empty() && !p.drained() }
+
+// lastInUse is the latest time at which a place's hop is known to have had paths.
+func (p *Place) lastInUse() route.Time {
+	if p.First.Stayed > 0 && !p.Cell.Past {
+		return p.Seen
+	}
+	return p.Held
+}
 
 func (p *Place) drained() bool { return 8*p.First.Stayed > p.First.Moved }
 
