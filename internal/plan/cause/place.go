@@ -27,6 +27,8 @@ type Place struct {
 	as      route.ASN
 	borders []atlas.Border
 	local   localNet
+	// before and after are the hops on either side of its own, in its changes' old routes.
+	before, after []route.Addr
 	// Traces are its first few changes and its latest, of Traced in all.
 	Traces []Change
 	Traced int
@@ -80,6 +82,9 @@ func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 	for _, b := range bordersAt(c.Old, p.Cell.Hop, c.Dest, asOf) {
 		p.borders = with(p.borders, b)
 	}
+	if ttl := slices.Index(c.Old.Hops, p.Cell.Hop) + 1; ttl > 0 && !p.Cell.Past {
+		p.before, p.after = withPublic(p.before, c.Old.At(ttl-1)), withPublic(p.after, c.Old.At(ttl+1))
+	}
 	if p.as = asOf(p.Cell.Hop); p.Cell.Hop.Local() {
 		p.local.add(c, p.Cell.Hop)
 	}
@@ -91,6 +96,13 @@ func with[T comparable](list []T, item T) []T {
 		return list
 	}
 	return append(list, item)
+}
+
+func withPublic(hops []route.Addr, hop route.Addr) []route.Addr {
+	if !hop.Answers() || hop.Local() {
+		return hops
+	}
+	return with(hops, hop)
 }
 
 func (p *Place) share(m Mark) float64 { return float64(p.marks[m]) / float64(max(p.changes, 1)) }
@@ -184,6 +196,14 @@ func (p *Place) failedBeside(o *Place) bool {
 		within = unheard
 	}
 	return p.Seen.Sub(o.Seen) <= within && p.Held <= o.Seen
+}
+
+// atOneRouter reports whether two links that have lost all their paths lead into one router, or out of one.
+// An address is the far end of one link, so the hops that come just before it are all one router's.
+// Paths that are cut off are left out: a router's customers fail one by one, and each must page.
+func (p *Place) atOneRouter(o *Place) bool {
+	return p.dead() && o.dead() && !p.Cut() && !o.Cut() && !p.Joined(o.Cell.Hop) && !o.Joined(p.Cell.Hop) && p.mayBeFault(o) && o.mayBeFault(p) &&
+		(overlap(p.after, o.after) || overlap(p.before, o.before) || slices.Contains(p.after, o.Cell.Hop) || slices.Contains(o.after, p.Cell.Hop))
 }
 
 // yieldsTo reports whether a place may be only other routers' answer to a link's failure: it still has paths, and the link has none.

@@ -73,3 +73,12 @@ func TestABusyBorderOnTheWayIsNoKey(t *testing.T) {
 		}
 	}
 }
+
+func TestLinksIntoOneRouterAreOneFailureThoughOneIsFoundLate(t *testing.T) {
+	for next, one := range map[byte]bool{24: true, 28: false} {
+		late := emptied(26, 30*time.Second, via(81, 25, 26, next, 12), via(81, 25, 27, 29, 12))
+		if cause.Pace(time.Minute).Together(failure, late) != one {
+			t.Errorf("with %d as its next hop, want one cause to be %t", next, one)
+		}
+	}
+}
