@@ -38,23 +38,27 @@ const (
 	varied = 8
 )
 
-// Traffic is how many stored routes cross each border, as far as that is known.
-type Traffic map[atlas.Border]int
+// Traffic is how many stored routes cross each hop and border, by the mark of leaving it, as far as that is known.
+type Traffic map[Mark]int
 
-// onTheWay reports whether a cause's paths have left a border only because it lay on their way to another, or on from it.
-// Most of the paths that cross it have then stayed. Events that have nothing to do with each other share such borders.
+// onTheWay reports whether a cause's paths have left a hop or border only because it lay on their way to the cause, or on from it.
+// Most of the paths that cross it have then stayed. Events that have nothing to do with each other share such places.
 func (t Traffic) onTheWay(m Mark, explains map[Mark]float64) bool {
-	const slight, plain, apart = 0.03, 0.45, 3
-	if m.Joined || t[m.Border] == 0 {
+	const slight, fair = 0.03, 0.15
+	if t[m] == 0 {
 		return false
 	}
-	share := explains[m] / float64(t[m.Border])
+	share := explains[m] / float64(t[m])
+	if !m.IsBorder() || share < slight || share >= fair {
+		return share < fair
+	}
+	// A border has many links, and only the first may have been found. That will do unless another border fits far better.
 	for o, paths := range explains {
-		if !o.Joined && t[o.Border] > 0 && paths >= common*explains[m] && min(paths/float64(t[o.Border]), plain) > apart*share {
+		if o.IsBorder() && t[o] > 0 && paths >= common*explains[m] && paths/float64(t[o]) > 3*share {
 			return true
 		}
 	}
-	return share < slight
+	return false
 }
 
 // Explain gives each place the marks that explain most of the whole cause, and reports whether any place's have changed.
@@ -65,7 +69,9 @@ func (c Cause) Explain(traffic Traffic) (changed bool) {
 			continue
 		}
 		keys, best := p.candidates(explains), 0.0
-		keys = slices.DeleteFunc(keys, func(k Key) bool { return k.Origin == 0 && traffic.onTheWay(k.Mark, explains) })
+		keys = slices.DeleteFunc(keys, func(k Key) bool {
+			return k.Origin == 0 && k.Mark != Mark{Hop: p.Cell.Hop} && traffic.onTheWay(k.Mark, explains)
+		})
 		for _, k := range keys {
 			best = max(best, explains[k.Mark])
 		}

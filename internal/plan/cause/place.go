@@ -149,7 +149,7 @@ func (c Cause) policy() bool {
 		}
 	}
 	for m, paths := range explains {
-		if m.IsBorder() && paths >= common*moved && 5*drained > moved {
+		if m.IsBorder() && 2*paths >= moved && 5*drained > moved {
 			return true
 		}
 	}

@@ -66,7 +66,7 @@ func TestABusyBorderOnTheWayIsNoKey(t *testing.T) {
 	before, at := atlas.BorderOf(asOf(addr(11)), asOf(addr(21))), atlas.BorderOf(asOf(addr(21)), asOf(addr(41)))
 	for carried, want := range map[int]bool{0: true, 8000: true, 100_000: false} {
 		c := thinned(22, 0, 8, via(11, 21, 22, 41, 91), via(11, 51, 52, 91))
-		c.Explain(cause.Traffic{before: carried, at: 8000})
+		c.Explain(cause.Traffic{{Border: before}: carried, {Border: at}: 8000})
 		has := func(b atlas.Border) bool { return slices.Contains(c.Keys(), cause.Key{Mark: cause.Mark{Border: b}}) }
 		if has(before) != want || !has(at) {
 			t.Errorf("with %d paths on the earlier border, the keys are %v", carried, c.Keys())
