@@ -57,8 +57,11 @@ func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 	}
 	p.Traces, p.Traced = append(p.Traces, *c), p.Traced+1
 	// A loop is routers disagreeing for a moment, and says little of where paths will end up.
-	if p.changes >= mostChanges || p.changes > 0 && c.New.Stop == route.Loop {
+	if p.changes >= mostChanges && c.At.Sub(p.Seen) > longest || p.changes > 0 && c.New.Stop == route.Loop {
 		return false
+	}
+	if p.changes >= mostChanges {
+		p.fade()
 	}
 	if p.looped && c.New.Stop != route.Loop {
 		p.changes, p.breaks, p.order, p.marks = 0, 0, nil, map[Mark]int{}
@@ -89,6 +92,14 @@ func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 		p.local.add(c, p.Cell.Hop)
 	}
 	return true
+}
+
+// fade halves the weight of its changes so far. The way that paths settle on says more of the cause than those that they tried first.
+func (p *Place) fade() {
+	p.changes, p.breaks, p.kept = p.changes/2, p.breaks/2, p.kept/2
+	for m, n := range p.marks {
+		p.marks[m] = (n + 1) / 2 // one that it has had is still known
+	}
 }
 
 func with[T comparable](list []T, item T) []T {
@@ -156,13 +167,16 @@ func (c Cause) policy() bool {
 	return false
 }
 
-// alike reports whether two places have the paths of one origin, or have both left a border that one of them lies on.
+// alike reports whether two places have the paths of one origin, or one lies on a border that explains it, and the other has left that too.
 func (p *Place) alike(o *Place) bool {
 	if !p.Cell.Wide() && !o.Cell.Wide() {
 		return p.Cell.Origin == o.Cell.Origin
 	}
-	left := func(b atlas.Border) bool { return p.has(Mark{Border: b}) && o.has(Mark{Border: b}) }
-	return p.Cell.Wide() && slices.ContainsFunc(p.borders, left) || o.Cell.Wide() && slices.ContainsFunc(o.borders, left)
+	return p.leftBorderOf(o) || o.leftBorderOf(p)
+}
+
+func (p *Place) leftBorderOf(o *Place) bool {
+	return slices.ContainsFunc(o.Keys, func(k Key) bool { return k.Origin == 0 && !k.Mark.Joined && o.on(k.Mark.Border) && p.has(k.Mark) })
 }
 
 // beside reports whether two places can be one link's two directions or families, or one router's links.

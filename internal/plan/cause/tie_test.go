@@ -24,6 +24,7 @@ func thinned(hop byte, after time.Duration, traces int, old, next route.Route) c
 func TestLyingInOneASTiesOnlyWhatOneFaultCanExplain(t *testing.T) {
 	lost := emptied(22, 0, via(11, 21, 22, 41, 91), via(11, 21, 23, 51, 91))
 	loop := route.Route{Hops: via(11, 25, 27, 25, 27).Hops, Stop: route.Loop}
+	lost.Explain(nil)
 	for name, c := range map[string]struct {
 		other cause.Cause
 		one   bool
@@ -80,5 +81,16 @@ func TestLinksIntoOneRouterAreOneFailureThoughOneIsFoundLate(t *testing.T) {
 		if cause.Pace(time.Minute).Together(failure, late) != one {
 			t.Errorf("with %d as its next hop, want one cause to be %t", next, one)
 		}
+	}
+}
+
+func TestKeysFollowTheRoutesThatPathsSettleOn(t *testing.T) {
+	old := via(11, 21, 22, 41, 91)
+	c, lost := thinned(22, 0, 60, old, via(11, 21, 23, 42, 91)), cause.Mark{Border: atlas.BorderOf(asOf(addr(22)), asOf(addr(41)))}
+	for range 90 {
+		c[0].Add(change(old, via(11, 21, 24, 51, 91)), asOf)
+	}
+	if c.Explain(nil); !slices.Contains(c.Keys(), cause.Key{Mark: lost}) {
+		t.Errorf("the keys are %v, without the border that the paths left in the end", c.Keys())
 	}
 }

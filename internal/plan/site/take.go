@@ -2,6 +2,7 @@ package site
 
 import (
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/plan/scene"
@@ -101,13 +102,19 @@ func (q *Inquiry) Take(now route.Time, c *scene.Change) {
 	p.links.FollowUp(a.Account, c)
 	ttl := slices.Index(c.Old.Hops, q.Cell.Hop) + 1
 	_, leg, _ := p.placeOf(c.Old, ttl)
-	if !clean || !q.tells.wants(leg) {
+	if !clean || !q.tells.wants(leg) && !q.wantsNews(c.Key.At) {
 		return
 	}
 	z := c.Zones[max(slices.IndexFunc(c.Zones, q.Cell.Has), 0)]
 	lesson := pool.Lesson{Site: q.ID, Leg: leg, Change: *c.SpellZone(z), Stale: q.e.Opened == 0 && (c.LooksStale(z) || q.e.MayBePatch() && c.Uncorroborated(z))}
 	p.Outbox.Bulletin.Lessons = append(p.Outbox.Bulletin.Lessons, lesson)
 	q.Study(&lesson)
+}
+
+// wantsNews reports whether a site with enough lessons needs another. Its first show only where paths went while routers converged.
+func (q *Inquiry) wantsNews(at route.Time) bool {
+	const every = time.Second / 4
+	return q.Cell.Wide() && at.Sub(q.Seen) < term.Converging && at.Sub(q.tells.latest) >= every
 }
 
 // Study learns from a trace, in this shard or another.
@@ -117,7 +124,7 @@ func (q *Inquiry) Study(l *pool.Lesson) {
 	for _, hop := range c.Joined() {
 		q.tells.joined[hop]++
 	}
-	q.tells.traces++
+	q.tells.traces, q.tells.latest = q.tells.traces+1, max(q.tells.latest, c.At)
 	if d, ok := e.p.Table.DestOf(c.Dest); ok {
 		e.NoteMoved(d)
 	}

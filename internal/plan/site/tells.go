@@ -24,6 +24,8 @@ type tells struct {
 	// joined counts, of all the traces, those that joined each hop.
 	joined map[route.Addr]int
 	traces int
+	// latest is the time of the last.
+	latest route.Time
 	// seen and differ count the patterns by offset, and shifted those whose reply is another hop of the old route.
 	seen, differ, shifted [offsets]int
 }
