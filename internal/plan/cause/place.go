@@ -212,12 +212,22 @@ func (p *Place) failedBeside(o *Place) bool {
 	return p.Seen.Sub(o.Seen) <= within && p.Held <= o.Seen
 }
 
-// atOneRouter reports whether two links that have lost all their paths lead into one router, or out of one.
-// An address is the far end of one link, so the hops that come just before it are all one router's.
+// diedWith reports whether two links have lost all their paths to detours, and nothing says that one went first.
 // Paths that are cut off are left out: a router's customers fail one by one, and each must page.
+func (p *Place) diedWith(o *Place) bool {
+	return p.dead() && o.dead() && !p.Cut() && !o.Cut() && !p.Joined(o.Cell.Hop) && !o.Joined(p.Cell.Hop) && p.mayBeFault(o) && o.mayBeFault(p)
+}
+
+// atOneRouter reports whether two links lead into one router, or out of one.
+// An address is the far end of one link, so the hops that come just before it are all one router's.
 func (p *Place) atOneRouter(o *Place) bool {
-	return p.dead() && o.dead() && !p.Cut() && !o.Cut() && !p.Joined(o.Cell.Hop) && !o.Joined(p.Cell.Hop) && p.mayBeFault(o) && o.mayBeFault(p) &&
-		(overlap(p.after, o.after) || overlap(p.before, o.before) || slices.Contains(p.after, o.Cell.Hop) || slices.Contains(o.after, p.Cell.Hop))
+	return overlap(p.after, o.after) || overlap(p.before, o.before) || slices.Contains(p.after, o.Cell.Hop) || slices.Contains(o.after, p.Cell.Hop)
+}
+
+// lacksFamily reports whether a cause has been found in IPv4 or in IPv6 alone, and a place is in the other.
+// A link has addresses of both, and nothing ties the two.
+func (c Cause) lacksFamily(o *Place) bool {
+	return !slices.ContainsFunc(c, func(p *Place) bool { return p.Cell.Hop.IP().Is4() == o.Cell.Hop.IP().Is4() })
 }
 
 // yieldsTo reports whether a place may be only other routers' answer to a link's failure: it still has paths, and the link has none.

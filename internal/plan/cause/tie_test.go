@@ -1,6 +1,7 @@
 package cause_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -92,5 +93,20 @@ func TestKeysFollowTheRoutesThatPathsSettleOn(t *testing.T) {
 	}
 	if c.Explain(nil); !slices.Contains(c.Keys(), cause.Key{Mark: lost}) {
 		t.Errorf("the keys are %v, without the border that the paths left in the end", c.Keys())
+	}
+}
+
+func TestALinksOtherFamilyIsPartOfItThoughFoundLate(t *testing.T) {
+	other := func(after, heard time.Duration) cause.Cause {
+		hop := func(n byte) route.Addr { return route.AddrOf(netip.AddrFrom16([16]byte{0x3f, 0xff, 15: n})) }
+		site := cause.NewSite(cause.Cell{Hop: hop(2)}, dawn.Add(after))
+		site.Paths, site.Moved, site.Held = 5000, 5000, dawn.Add(heard)
+		p, by := cause.NewPlace(site), func(n byte) route.Route { return route.Route{Hops: []route.Addr{hop(1), hop(n), hop(4), hop(9)}} }
+		p.Add(change(by(2), by(3)), func(route.Addr) route.ASN { return asOf(addr(22)) })
+		return cause.Cause{p}
+	}
+	pace := cause.Pace(time.Minute)
+	if !pace.Together(failure, other(25*time.Second, -time.Minute)) || pace.Together(failure, other(25*time.Second, 5*time.Second)) {
+		t.Error("it must be tied, unless it has answered since")
 	}
 }
