@@ -187,13 +187,14 @@ func (p *Place) beside(o *Place) bool {
 	return near && (p.Cell.Wide() && o.Cell.Wide() || narrow) && p.mayBeFault(o) && o.mayBeFault(p)
 }
 
-// darkBeside reports whether two places drop packets at once, or in one AS. That is too rare to happen twice.
-func (p *Place) darkBeside(o *Place) bool {
+// darkBeside reports whether two places drop packets in one AS, or their causes began to at once. That is too rare to happen twice.
+// A black hole's parts are found for minutes, so that one of them is found with another hole says nothing.
+func (p *Place) darkBeside(o *Place, began time.Duration) bool {
 	seen := p.Seen.Sub(o.Seen).Abs()
 	oneOrigin := p.Cell.Origin == o.Cell.Origin && !p.Cell.Wide()
 	oneAS := p.as != 0 && p.as == o.as
 	near := oneAS || p.borderOf(o.as) || o.borderOf(p.as)
-	return p.Dark && o.Dark && (seen <= atOnce || seen <= searching && (oneOrigin || near) || p.Cell.Past && o.Cell.Past && oneAS)
+	return p.Dark && o.Dark && (began <= atOnce || seen <= searching && (oneOrigin || near) || p.Cell.Past && o.Cell.Past && oneAS)
 }
 
 // failedBeside reports whether two links of one AS have lost all their paths, and neither has answered since the first did.

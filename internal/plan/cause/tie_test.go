@@ -110,3 +110,10 @@ func TestALinksOtherFamilyIsPartOfItThoughFoundLate(t *testing.T) {
 		t.Error("it must be tied, unless it has answered since")
 	}
 }
+
+func TestAHoleIsNoPartOfAnOlderOneWhosePartIsFoundAtThatMoment(t *testing.T) {
+	older := append(hole(0, via(11, 21, 22, 91)), hole(15*time.Second, via(12, 25, 26, 91))...)
+	if cause.Pace(time.Minute).Together(older, hole(16*time.Second, via(13, 51, 52, 71))) {
+		t.Error("they are one cause")
+	}
+}
