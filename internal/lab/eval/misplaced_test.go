@@ -39,7 +39,8 @@ func TestALinkThatBecomesCheaperIsNotTakenForAnothersFailure(t *testing.T) {
 	res, err := s.GetEvent(t.Context(), &api.GetEventRequest{Id: list.Events[len(list.Events)-1].Id, Round: 1})
 	check(err)
 	e := res.GetEvent()
-	page, err := s.ListPaths(t.Context(), &api.ListPathsRequest{EventId: e.Id, Round: 1, States: []api.PathState{api.PathState_PATH_STATE_CHANGED}, Routes: true})
+	changed := &api.ListPathsRequest{EventId: e.Id, Round: 1, States: []api.PathState{api.PathState_PATH_STATE_CHANGED}, Routes: true}
+	page, err := s.ListPaths(t.Context(), changed)
 	check(err)
 	sample, err := digest.Read(page.Paths)
 	check(err)
@@ -48,8 +49,16 @@ func TestALinkThatBecomesCheaperIsNotTakenForAnothersFailure(t *testing.T) {
 		t.Fatalf("it is said to be %s: %s", where, words.Candidates(e))
 	}
 	port := e.Cause.Ends[len(e.Cause.Ends)-1].Address
+	// The link may be named in either family, and the first page may have only the other.
+	paths := page.Paths
+	for page.NextPageToken != "" {
+		changed.PageToken = page.NextPageToken
+		page, err = s.ListPaths(t.Context(), changed)
+		check(err)
+		paths = append(paths, page.Paths...)
+	}
 	var left, stayed int
-	for _, p := range page.Paths {
+	for _, p := range paths {
 		if slices.Contains(p.GetNewRoute().GetHops(), port) {
 			stayed++
 		} else if slices.Contains(p.GetOldRoute().GetHops(), port) { // the rest crossed the link the other way
