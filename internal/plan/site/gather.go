@@ -175,6 +175,7 @@ func (q *Inquiry) gather(now route.Time, v *scene.Vantage) {
 		crossing.Or(v.CrossedSince(q.e.Began, q.Cell.Hop))
 		for d := range routeset.Dests(q.detoured(a.Account, crossing, later)) {
 			consider(d, q.routeAtOnset(a.Account, d, later))
+			a.noteLeftover(d)
 			p.Pause() // a large event has thousands here, and each takes a prediction
 		}
 		for d, r := range q.overtaken(a.Account) {

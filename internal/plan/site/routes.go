@@ -30,6 +30,15 @@ func (a *Holding) RouteLanes(now route.Time, lanes []spend.Lane) (_ []spend.Lane
 	return lanes, again
 }
 
+func (a *Holding) noteLeftover(d routeset.Dest) {
+	if _, undone := a.v.Undone(d); undone && a.v.Stored(d).Stop.Broken() {
+		stack := a.v.Formers(d)
+		if measured, _ := a.v.Routes.Times(d); measured > stack[len(stack)-1].By.Closed && measured < a.e.Began {
+			a.leftovers.Add(uint32(d))
+		}
+	}
+}
+
 // want lists the reported paths to trace next: those that would mend most predictions, and all if they are few.
 func (a *Holding) want(now route.Time) {
 	e, p := a.e, a.e.p
@@ -42,6 +51,14 @@ func (a *Holding) want(now route.Time) {
 	a.wantedAt = now
 	untraced, n := a.Untraced(), int(max(a.v.RestShare(now), spend.LessonShare)*float64(a.v.Budget())*spend.PerTrace)+1
 	if a.wantRefused(untraced); len(a.wanted) > 0 {
+		return
+	}
+	for d := range routeset.Dests(roaring.And(untraced, &a.leftovers)) {
+		if len(a.wanted) < n && a.v.MayProbe(d) {
+			a.wanted = append(a.wanted, d)
+		}
+	}
+	if len(a.wanted) > 0 {
 		return
 	}
 	// Half a minute of the routes' share traces them all. The others are left to the predictions until the event has lasted.

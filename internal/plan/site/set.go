@@ -41,7 +41,9 @@ type Holding struct {
 	parts []*Part
 	// untested are the paths whose proofs wait for the test of a swap, and swapsDue the tests that a backlog has put off.
 	untested roaring.Bitmap
-	swapsDue []*swapTest
+	// leftovers were found still cut off between an undo and this round. Until they are traced again, the ledger takes that cut for their old route.
+	leftovers roaring.Bitmap
+	swapsDue  []*swapTest
 	// wanted are the paths to trace next, as of wantedAt. tracingAll says that more will be as soon as these have gone.
 	wanted     []routeset.Dest
 	wantedAt   route.Time
