@@ -24,3 +24,41 @@ In drawn runs it made 115 right joins and 2 wrong ones, so it could not simply g
 - **One AS ties only what one fault can explain.** That is a link which was dead at the first look, or a hop whose paths keep their ASes. A site whose paths leave a border is tied by that border.
 - **A third of the smaller event must be tied.** One site can hold two events' paths, and used to carry all the rest with it.
 - **A border on the way is no key.** With probers in one provider, nearly every change also leaves that provider's border. Traces alone cannot tell it from the cause, but the number of routes that cross it can. Roll calls bring that back at no probe.
+- **Keys follow the routes that paths settle on.** At full size a site has its 60 traces in two seconds. On seed 62003 those all showed paths moving to the session's next link, so the first link never showed its border, and the de-peering stayed two events (`largest_120` 0.74, and 1.00 with this). Sites now send four more traces a second while routers converge, and the older ones fade.
+- **Evidence that widens a tie.** Dead links that share a neighbouring hop are one router's. A dead link of the family that an event lacks, in its AS, is its twin. Both hold for 35 s.
+- **Black holes.** Two were one if any two of their parts were found within 4 s, anywhere. Parts are found for minutes, so now the events' first signs must be that close.
+
+A merge did not keep the smaller event's leads. That had not mattered while sites joined at once. With later ties, a story of a relapse failed on 7 seeds of 14.
+
+## Imports alone
+
+Each run at full size showed three to six events made of stale imports, nearly all to the probers' own AS. Up to 1,800 of those gather at one hop.
+Such a site was trusted because its hop had answered, but it had answered other paths. Now that counts only if the hop has stopped. Otherwise like routes must have gone the old way,
+and inside an AS all routes between the same two routers are like routes. The wider vote alone, without the first rule, left as many events as before. With both, none to one is left in a run.
+
+## What each step gained
+
+`crowded.yaml`, which is [beside this entry](one-cause/crowded.yaml), on seeds 62101 to 62124: 144 events. These seeds were tuned on. Each row includes those above it. Any change reshuffles the runs, so differences of about 4 are noise.
+"Never moved" adds up each event's worst second.
+
+| | Reached | Recall under 0.5 | Precision under 0.99 | `largest_120` of 0.95 | Placed | Duplicates | Never moved |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 70 | 15 | 34 | 113 | 53 | 90 | 52,000 |
+| Far stays believed (failed, and undone below) | 66 | 19 | 34 | 110 | 54 | 98 | 243,000 |
+| One AS ties no change at a border | 75 | 9 | 28 | 114 | 72 | 108 | 27,000 |
+| Samples fair only where drawn; a third must be tied; no border on the way | 82 | 7 | 23 | 122 | 74 | 102 | 10,000 |
+| Far stays undone; one-sided checks not fair; four traces to be inside an AS | 88 | 4 | 19 | 121 | 77 | 106 | 7,000 |
+| Imports alone; one router | 92 | 2 | 19 | 126 | 81 | 101 | 8,000 |
+| Settled keys; no hop on the way; families; black holes | 90 | 4 | 23 | 127 | 78 | 98 | 15,000 |
+
+The ideas that share a row were not measured apart. The last row gains nothing here: it is for full size and for IPv6.
+
+29 small drawn runs (61003, 61007 and so on, 196 events), with all but the families and the black holes:
+
+| | Reached | Recall under 0.5 | Precision under 0.99 | `largest_120` of 0.95 | Placed | Undo in 20 s | Duplicates | `false_events` | `false_changed` |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | 124 | 7 | 11 | 174 | 93 | 116 | 119 | 3 | 47 |
+| This | 130 | **11** | **17** | 179 | 97 | 120 | 90 | 1 | **53** |
+
+`false_undone` fell from 3 to 0, and `late_closings` from 19 to 15. `wrong_old_routes` rose from 0 to 4 in one run, `repair_events` from 0 to 1, and `wrong_places` from 2 to 3.
+One run, 61079, had 34 `unaccounted_paths`, in the accounts of two changes to one destination. Their cause was not found. Two of the worse events were the black holes that led to the last rule.
