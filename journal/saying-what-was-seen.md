@@ -40,7 +40,7 @@ A shard predicts 1,024, each for a run of its neighbours by number, so that labe
 ## Causes
 
 A link that fails and one whose rival gets cheaper give the same traces. Marking every reroute unsure would have cost the share of definite answers, and told nothing. The place is sure, and the reason is not.
-So the words are "away from the link", and "on" is kept for paths that stopped there or a router's own word. The scorer's `misplaced` is unchanged, and still counts these.
+So the words are "away from the link", and "on" is kept for paths that stopped there or a router's own word. A dead router that answers from its loopback looks like one link, so a sure link that cut paths off adds "or at that router" unless the inventory has its far end. The scorer's `misplaced` is unchanged, and still counts these.
 
 Silence between two other networks may be the farther one's way back, by any neighbour. It names no neighbour. On FRR the first rule missed its own case, since the far network's router answered from the peer's address. So the hop after it counts too. Silence within one network, or just past our own router, keeps its neighbour: those replies nearly always share a way back.
 The side is kept as a guess, so that no rule pages less or more.
@@ -69,6 +69,7 @@ So both times are given with their distance, and only traces within 30 s make th
 
 ## What wording could not mend
 
+- The page's CSV does not date its old routes. With that column, Chromium twice failed to save 2 million rows, perhaps for the file's size. `export event` has the time.
 - `last-router-rations` no longer reads "unreachable". But a replacement test found that the planner also gives such paths as `changed`, so the row stays.
 - `seen-repair-called-unseen` no longer says that the paths avoid the place. The mark is still set where they came back through it.
 - A black hole inside a tunnel is still guessed to be at a router that only some of its paths cross. The headline now says so if the inventory has that router, but `report` keeps the guess as its row.

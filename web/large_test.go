@@ -79,7 +79,7 @@ func TestACSVOfMillionsIsWholeOrNotSaved(t *testing.T) {
 		b.await(fmt.Sprintf(`(/Saving… ([\d,]*)/.exec(document.querySelector("#paths .tools").textContent)?.[1].replaceAll(",", "") ?? Infinity) >= %d`, rows))
 	}
 	_, text := b.saved("event-24-round-5.csv")
-	last := fmt.Sprintf("ams,%s,inferred_changed,%s,gap,%s %s %s,gap,predicted,2=%s|%s,measured,2027-01-01T03:00:00.000Z\r\n",
+	last := fmt.Sprintf("ams,%s,inferred_changed,%s,gap,%s %s %s,gap,predicted,2=%s|%s,measured\r\n",
 		destination(incidentPaths-1), strings.Join(hopTable[:3], " "), hopTable[0], hopTable[3], hopTable[2], hopTable[3], hopTable[4])
 	if rows := strings.Count(text, "\n"); rows != incidentPaths+1 || !strings.HasSuffix(text, last) {
 		t.Errorf("%d rows, which end with %q", rows, text[max(len(text)-300, 0):])

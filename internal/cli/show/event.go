@@ -66,8 +66,9 @@ func coverage(w io.Writer, list *api.ListEventsResponse) {
 			fmt.Fprintf(w, "The nearest tracked address is %s: search for that.\n", c.GetNearest())
 		}
 	default:
-		fmt.Fprintf(w, "Of the %s paths that match, %s were checked in the last minute, %s in the last hour and %s in the last day.\n",
-			Number(c.GetPaths()), Number(c.GetCheckedLastMinute()), Number(c.GetCheckedLastHour()), Number(c.GetCheckedLastDay()))
+		fmt.Fprintf(w, "Of the %s, %s %s checked in the last minute, %s in the last hour and %s in the last day.\n",
+			Count(c.GetPaths(), "path")+either(c.GetPaths() == 1, " that matches", " that match"), Number(c.GetCheckedLastMinute()),
+			either(c.GetCheckedLastMinute() == 1, "was", "were"), Number(c.GetCheckedLastHour()), Number(c.GetCheckedLastDay()))
 		if list.GetWatched().GetChecks() == nil {
 			fmt.Fprintf(w, "Oldest check: %s.\n", ago(c.GetOldestCheck(), list.GetAsOf()))
 		}

@@ -66,10 +66,11 @@ func TestASampleDoesNotSayThatAllAreBack(t *testing.T) {
 func TestOnlyEvidenceOfAFaultPutsOneAtAPlace(t *testing.T) {
 	const link = "the link between 192.0.2.1 (core1) and 192.0.2.2"
 	for want, edit := range map[string]func(*api.Event){
-		"away from " + link:  func(e *api.Event) { e.Cause.Movement = api.Movement_MOVEMENT_LEFT.Enum() },
-		"onto " + link:       func(e *api.Event) { e.Cause.Movement = api.Movement_MOVEMENT_TOOK.Enum() },
-		"to or from " + link: func(*api.Event) {},
-		"on " + link:         func(e *api.Event) { e.RouterMessages = []*api.RouterMessage{{}} },
+		"away from " + link:                  func(e *api.Event) { e.Cause.Movement = api.Movement_MOVEMENT_LEFT.Enum() },
+		"onto " + link:                       func(e *api.Event) { e.Cause.Movement = api.Movement_MOVEMENT_TOOK.Enum() },
+		"on " + link + ", or at that router": func(e *api.Event) { e.Effect.Unreachable = 500 },
+		"to or from " + link:                 func(*api.Event) {},
+		"on " + link:                         func(e *api.Event) { e.RouterMessages = []*api.RouterMessage{{}} },
 	} {
 		e := flap()
 		e.Cause.Movement, e.Effect = api.Movement_MOVEMENT_EITHER.Enum(), &api.Effect{Harm: api.Harm_HARM_REROUTED, Paths: 500}

@@ -32,7 +32,7 @@ func place(e *api.Event) string {
 	}
 	switch kind := c.GetKind(); {
 	case kind == api.CauseKind_CAUSE_KIND_LINK && len(ends) > 0:
-		return on + link(ends)
+		return on + link(ends) + either(mayBeItsRouter(e), ", or at that router", "")
 	case kind == api.CauseKind_CAUSE_KIND_ROUTER && len(ends) > 0:
 		return at + "router " + address(ends[0])
 	case kind == api.CauseKind_CAUSE_KIND_BORDER && len(ases) >= 2:
@@ -49,6 +49,14 @@ func place(e *api.Event) string {
 func onlyMoved(e *api.Event) bool {
 	x := e.GetEffect()
 	return x != nil && e.GetCause().GetMovement() != 0 && x.GetUnreachable()+x.GetHealed() == 0 && e.GetCause().LastHeard == nil && len(e.GetRouterMessages()) == 0
+}
+
+// mayBeItsRouter reports whether a fault that is put on a link may be the death of its far router, which answers alike by every link.
+// Only the inventory, or a router's word, shows that the address is a port's.
+func mayBeItsRouter(e *api.Event) bool {
+	c := e.GetCause()
+	far := c.GetEnds()[len(c.GetEnds())-1]
+	return c.GetSure() && c.GetMovement() != 0 && !onlyMoved(e) && len(e.GetRouterMessages()) == 0 && far.GetName() == "" && !far.GetRouterOnly()
 }
 
 // Candidates says what would have moved paths so, if nothing shows a fault at the event's place.

@@ -2,7 +2,7 @@
 import { ConnectError } from "@connectrpc/connect";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { explain } from "../api";
-import { iso, millis, number, stateName, words } from "../format";
+import { number, stateName, words } from "../format";
 import { Stop, type ListPathsResponse, type Path, type Route } from "../messages";
 
 /** A spreadsheet would run a cell that begins like a formula. */
@@ -12,7 +12,7 @@ function cell(text: string): string {
 }
 
 const header =
-  "vantage_point,destination,state,old_route,old_stop,new_route,new_stop,new_evidence,predicted_choices,old_evidence,old_traced_at";
+  "vantage_point,destination,state,old_route,old_stop,new_route,new_stop,new_evidence,predicted_choices,old_evidence";
 
 function row(p: Path, hopTable: string[]): string {
   const spelt = (hops: string[], refs: number[]) => (refs.length ? refs.map((ref) => hopTable[ref]) : hops);
@@ -23,7 +23,6 @@ function row(p: Path, hopTable: string[]): string {
     p.newRoute?.choices
       .map((c) => `${c.ttl}=${[hops(p.newRoute!)[c.ttl - 1], ...spelt(c.others, c.otherRefs)].join("|")}`)
       .join(" ") ?? "";
-  const tracedAt = p.oldRoute?.measuredAt ?? p.oldRoute?.lastTracedAt;
   const cells = [
     p.vantagePoint,
     p.destination,
@@ -33,7 +32,6 @@ function row(p: Path, hopTable: string[]): string {
     evidence(p.newRoute),
     choices,
     evidence(p.oldRoute),
-    tracedAt ? iso(millis(tracedAt)) : "",
   ];
   return cells.map(cell).join(",") + "\r\n";
 }

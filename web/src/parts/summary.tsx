@@ -72,6 +72,9 @@ export function Where({ event, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
         : ends.length === 1
           ? "Link into"
           : "Link";
+  // A dead router that answers from its loopback looks like one link, unless the inventory has that address as a port.
+  const far = kind === CauseKind.LINK && cause?.sure && !!cause.movement ? ends.at(-1) : undefined;
+  const mayBeItsRouter = far && !far.name && !far.routerOnly && !onlyMoved && !event.routerMessages.length;
   if (!ends.length && !networks.length) return <>No suspect yet</>;
   return (
     <span class="suspects">
@@ -92,6 +95,7 @@ export function Where({ event, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
           <End end={s} isRouter={kind === CauseKind.ROUTER} hrefOf={hrefOf} />
         </>
       ))}{" "}
+      {mayBeItsRouter && <span class="faint">or that router </span>}
       <span class={ends.length ? "faint" : ""}>{networks.join(" – ")}</span>
     </span>
   );

@@ -110,7 +110,11 @@ function Ranking({ rows }: { rows: Toll[] }) {
         { head: "Path-min dark", cell: (t) => whole(t.darkPathMinutes), class: "num" },
         { head: "Path-min rerouted", cell: (t) => whole(t.reroutedPathMinutes), class: "num" },
         { head: "Path-min unknown", cell: (t) => whole(t.unknownPathMinutes), class: "num" },
-        { head: "Largest", cell: (t) => <a href={eventLink(t.largestEventId)}>Event {String(t.largestEventId)}</a> },
+        {
+          head: "Largest",
+          cell: (t) =>
+            t.largestEventId ? <a href={eventLink(t.largestEventId)}>Event {String(t.largestEventId)}</a> : "no event",
+        },
       ]}
     />
   );
