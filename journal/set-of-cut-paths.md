@@ -20,8 +20,8 @@ Each earlier fix had been one more rule between events: sums of steps, spreads, 
 | In the planner | It has the balancers and rations | It is lost at each failover, which is another |
 | **Worked out from each path's history, and cached** | Nothing new is logged or stored. It is the same on every server, and on data of 0.4.0 | A new leader reads one history for each path that is cut off |
 
-The last was built, and the others were not. The shard keeps only an index in memory: the paths that some trace has found short of their route before, and whose stored route is broken.
-A destination that never answered ends in a `gap`, which is not broken, so those 30% cost nothing. `route/cutoff` turns a history into spells.
+The last was built, and the others were not. The shard keeps only an index in memory: the paths that some trace has found short of their route before, and whose stored route does not arrive.
+A destination that never answered ends in a `gap`, and costs nothing unless it has been cut off at some time. Those that have are sampled apart. `route/cutoff` turns a history into spells.
 
 `BenchmarkCutOff` reads one shard of 250,000 paths, with its rows in memory. One run, on three cores that other tests shared:
 
@@ -31,7 +31,7 @@ A destination that never answered ends in a `gap`, which is not broken, so those
 | 2,500 | 8 ms | 26 ms | 1.0 ms | 4 ms |
 | 25,000 | 417 ms | 630 ms | 2.3 ms | 10 ms |
 
-The last row's first figures led to a cap: a shard samples beyond 16,384 paths whatever the rule.
+The last row's first figures led to a cap: a shard samples beyond 16,384 paths whatever the rule. These figures are from before that, and before routes that end in a gap were read too.
 
 ## What is one outage
 
@@ -55,6 +55,16 @@ The old tests of sums and spreads were kept, and run against the new design. The
 
 Two more came later. On a mock network, a second fault within the hold was claimed, since the undone event still seemed to have its paths. A path that is first found cut off after its event's end now goes by its place alone.
 And by reading: hosts that keep going away would each have raised an alert under a rule on one path, without bound.
+
+An independent model then tried it on a mock network, and found five more within minutes:
+
+| Fault | Cause, and cure |
+|---|---|
+| One dark path had paged. A minute later 50 were cut off on another link of its router, and made only an update | A claim with no event took all at its hop for 30 minutes. It now does so only for refusals, which name no link, and takes an event only if it has most of its paths |
+| A dark path was rerouted, and its alert closed | Its new route was stored as a `gap`. That no longer ends the spell of a destination that used to answer |
+| 36 hosts of one AS went away one by one, and the default rule paged | They added up by origin, for a day. A host's silence no longer adds up by origin, and by hop only for 30 minutes |
+| Excluding an open event's paths left its alert firing | The event still inferred them |
+| 50 paths counted as 50 measured and 50 more | A path in two events named the later one twice |
 
 ## Inference
 

@@ -147,7 +147,7 @@ func (s *State) Told(e *api.Event, rule string) bool {
 // adopt has an alert that opened without an event follow the one that has been found for its paths.
 func (s *State) adopt(look *Look, o *Outage) {
 	a := s.firing(o.Alert)
-	if a == nil || a.Event != 0 || look.description(o.Event) == nil {
+	if a == nil || a.Event != 0 || look.description(o.Event) == nil || !o.Cuts.HasMostOf(o.Event) {
 		return
 	}
 	if a.Claim.Follow(o.Event); s.following(o.Event) == nil || s.following(o.Event).Closed != 0 {
@@ -203,7 +203,7 @@ func (s *State) judgeOutage(cfg Config, look *Look, o *Outage) {
 func (a *Alert) takeParts(o *Outage) (more bool) {
 	const most = 64
 	for _, id := range o.Cuts.Told().Events() {
-		if id != a.Event && !slices.Contains(a.Parts, id) && len(a.Parts) < most && (a.Event != 0 || slices.Contains(a.Claim.Events, id)) {
+		if id != a.Event && !slices.Contains(a.Parts, id) && len(a.Parts) < most && (a.Event != 0 && o.Cuts.HasMostOf(id) || slices.Contains(a.Claim.Events, id)) {
 			a.Parts, more = append(a.Parts, id), true
 		}
 	}
@@ -373,7 +373,7 @@ func (a *Alert) relieved() bool { return len(a.Rules) > 0 && len(a.endedRules())
 func (s *State) PartOf(e *api.Event, rule string, now []*Outage) bool {
 	return slices.ContainsFunc(s.Alerts, func(a *Alert) bool {
 		part := slices.Contains(a.Parts, e.GetId()) || slices.ContainsFunc(now, func(o *Outage) bool {
-			return o.Alert == a.ID && a.Closed == 0 && slices.Contains(o.Cuts.Told().Events(), e.GetId())
+			return o.Alert == a.ID && a.Closed == 0 && o.Cuts.HasMostOf(e.GetId())
 		})
 		return part && a.Event != e.GetId() && slices.Contains(a.Rules, rule) && (a.Closed == 0 || a.Closed > wire.Time(e.GetOpenedAt()))
 	})

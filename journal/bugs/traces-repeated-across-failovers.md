@@ -53,12 +53,12 @@ Following every path cost the run nothing that showed: 373 to 390 s against 379 
 | `6b268367` | 1 in 16 | 73100: 0. 73101: **65**. 73102: 0 |
 | `e97cde20` | all | 73200: **758**. 73201: 0. 73202: **14** |
 | A draft of [paging by the set of cut paths](../set-of-cut-paths.md) | all | 73200: 0. 73101: 0 |
-| That, with [35 s between a path's traces](traces-repeated-across-failovers.patch) | all | 73200: 0 |
+| That, with 35 s between a path's traces | all | 73200: 0 |
 
 No run had a pair that an undo excused, and none broke one of the five promises. All twelve pairs that were printed were for the default rule `unreachable`, on one open event in each run.
 The same few destinations were asked for again with each list, 10 s apart, under the same leader too. So it was waste that no election causes, and that the check sees only across one.
 `digest` wants a path traced when a wave among its fellows has overtaken it. A guess: where paths waver, each batch of traces shows the next wave.
 
 The draft asks for those traces only once an outage has paged. Its three runs are too few to call this mended: a seed does not repeat on real servers, and half of the earlier runs had 0 too.
-An outage that has paged and wavers can probably still be traced every 10 s. The patch would stop that, and passes the tests of `digest` and `oncall`.
-It is not applied, since no run showed its gain, and it can delay a closing by 35 s. An alert's second look at a dark path, 5 s after the first, would count too if an election fell between them.
+An outage that has paged and wavers could still be traced every 10 s, so the 35 s are now kept, and before a second look at an open event's path too. No run showed their gain, and they can delay a closing by as much.
+The second look at a path with no event still comes 5 s after the first trace. That would count if the first was asked for too, and an election fell between them.

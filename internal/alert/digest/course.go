@@ -60,6 +60,9 @@ type Round struct {
 // leastOutage is how long a path must have been cut off for that to be told once it has a detour. Routers take some seconds to converge.
 const leastOutage = 10 * time.Second
 
+// retraceAfter spaces one path's traces. Where paths waver, each batch of traces shows a new wave, which would ask for the next without end.
+const retraceAfter = 35 * time.Second
+
 // Paths returns the sample's destinations by vantage point.
 func (s Sample) Paths() map[route.VP][]route.Addr {
 	paths := map[route.VP][]route.Addr{}
@@ -108,7 +111,7 @@ func (s Sample) Follow(r Round) {
 		m.overtaken, m.closed = !m.removed() && tides.of(m).overtakes(m), r.Closed
 		retraced := *m
 		retraced.traced = r.Now
-		m.wantsTrace = m.overtaken && !tides.of(m).overtakes(&retraced)
+		m.wantsTrace = m.overtaken && !tides.of(m).overtakes(&retraced) && r.Now.Sub(m.traced) >= retraceAfter
 		m.leaveOffUntracked()
 	}
 	if r.Closed != 0 {

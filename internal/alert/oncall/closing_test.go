@@ -50,7 +50,10 @@ func TestATraceThatFallsSilentAtTheBreakShowsNoReturn(t *testing.T) {
 	fade(2, 3)
 	s.run(describeEvery)
 	s.expect("opened")
-	fade(2, 7)
+	fade(2, 7) // its destination used to answer
+	s.run(describeEvery)
+	s.expect("opened")
+	s.mend(s.paths)
 	s.run(describeEvery)
 	s.expect("opened closed")
 }

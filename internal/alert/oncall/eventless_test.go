@@ -2,6 +2,7 @@ package oncall
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -206,4 +207,32 @@ func TestAPathThatFlapsSlowlyPagesTwiceAtMost(t *testing.T) {
 		delete(s.truth, p)
 	}
 	s.expect("opened closed opened")
+}
+
+func TestAPathThatPagedHidesNoEventOnAnotherLinkOfItsRouter(t *testing.T) {
+	s := newScene(t, alert.Rule{Name: "any", MinUnreachable: 1})
+	s.watcher.Host = twoEvents{s, 100}
+	small := s.vanish(1, 2)
+	s.run(80 * time.Second)
+	s.drop(2, 7)
+	s.paths, s.loose = append(s.paths, small...), nil // the event takes it for one of its own
+	s.run(time.Minute)
+	s.expect("opened opened")
+}
+
+func TestHostsOfOneNetworkThatGoAwayOneByOnePageNobody(t *testing.T) {
+	s := newScene(t, cut)
+	s.origin = 64500
+	for i := range 8 {
+		p := s.vanish(1, 10+2*i)[0]
+		p.OldRoute.Hops = slices.Delete(p.GetOldRoute().GetHops(), 2, 3)
+		s.run(5 * time.Second)
+	}
+	s.run(time.Minute)
+	s.expect("")
+	for i := range 5 { // routes to it are lost
+		s.vanish(1, 40+2*i)
+	}
+	s.run(time.Minute)
+	s.expect("opened")
 }

@@ -1,12 +1,14 @@
 package oncall
 
 import (
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
 func TestAStepOfUnderASixteenthOfARuleCompletesItsSum(t *testing.T) {
@@ -56,4 +58,13 @@ func TestASecondFaultInTheHoldPagesThoughItsPathsWereNeverSeenBack(t *testing.T)
 	}
 	s.run(2 * alert.DefaultWait)
 	s.expect("opened opened")
+}
+
+func TestExcludingThePathsOfAnOpenEventEndsTheirOutage(t *testing.T) {
+	s := newScene(t, cut)
+	s.refuse("ams", 10)
+	s.run(time.Minute)
+	s.catalog.Do(&catalog.Entry{Rules: &catalog.RuleChange{Exclude: []netip.Prefix{netip.MustParsePrefix("203.0.113.0/24")}}})
+	s.run(pastHold)
+	s.expect("opened closed")
 }

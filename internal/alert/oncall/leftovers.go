@@ -78,7 +78,7 @@ func (r *ruling) leftByRound(round *api.Event) (left leftover, _ error) {
 	for i, p := range paths {
 		now := tracked[p]
 		switch measured := wire.Time(now.GetRoute().GetMeasuredAt()); {
-		case now == nil:
+		case now == nil || excluded(now):
 			sample.Dismiss(i)
 		case measured > recovery.LastSign(round, p):
 			was := sample.IsCutOff(i)

@@ -26,6 +26,8 @@ const (
 	eventAwaited = 10 * time.Second
 	// newsFor is how long a path that no open event has can raise an alert. Destinations go away for good, too.
 	newsFor = 24 * time.Hour
+	// retraceAfter is the least time between the traces of a path that is known to be cut off.
+	retraceAfter = 35 * time.Second
 	// sampleHits is how many of a sample's paths must be cut off to match a rule, which puts the count within a quarter.
 	sampleHits = 64
 )
@@ -250,7 +252,7 @@ func (r *ruling) confirm(doubtful []outage.Cuts) {
 	wanted := map[host.Place]*api.Path{}
 	for _, cuts := range doubtful {
 		unsure := byVantagePoint(slices.DeleteFunc(slices.Clone(cuts), func(c outage.Cut) bool {
-			young := c.Began != 0 && c.Closed == 0 && !c.Ripe // its event may yet bear it out
+			young := c.Began != 0 && c.Closed == 0 && (!c.Ripe || r.now.Sub(c.Traced) < retraceAfter) // its event may yet bear it out
 			return young || c.Sure > 0 || r.confirmed(c) || r.now.Sub(c.Traced) < cutoff.LeastSpell
 		}))
 		var paths []*api.Path
@@ -276,13 +278,12 @@ func (r *ruling) confirmed(c outage.Cut) bool {
 
 // retrace looks for the repair of the paths that no open event looks after, less often as their outage ages.
 func (r *ruling) retrace(asker string, cuts outage.Cuts) {
-	const often = 35 * time.Second
 	due := slices.DeleteFunc(slices.Clone(cuts), func(c outage.Cut) bool {
 		e, t := r.events[c.Event], r.tolls[c.Event]
 		if e != nil && e.GetClosedAt() == nil && (t == nil || !t.outdated) || c.Paths == 0 {
 			return true
 		}
-		return c.Traced > wire.Time(e.GetClosedAt()) && r.now.Sub(c.Traced) < min(max(r.now.Sub(c.From)/10, often), recountEvery)
+		return c.Traced > wire.Time(e.GetClosedAt()) && r.now.Sub(c.Traced) < min(max(r.now.Sub(c.From)/10, retraceAfter), recountEvery)
 	})
 	slices.SortStableFunc(due, func(a, b outage.Cut) int { return cmp.Compare(a.Traced, b.Traced) })
 	var paths []*api.Path

@@ -55,6 +55,7 @@ type stage struct {
 	// loose paths are in no event. backBetween says that the old routes of a later event were traced after the earlier.
 	loose       []*api.Path
 	backBetween bool
+	origin      route.ASN
 	// truth is set if the traces that are asked for are made.
 	truth   map[*api.Path]*api.Route
 	lapses  map[route.VP][]watched.Lapse
@@ -292,10 +293,10 @@ func (s *scene) CutOff(_ context.Context, f *api.PathFilter, _ uint32) (set cuto
 		h := all[name]
 		slices.SortStableFunc(h.traces, func(a, b cutoff.Trace) int { return cmp.Compare(a.At, b.At) })
 		spells := cutoff.Spells(h.traces)
-		if len(spells) == 0 || spells[len(spells)-1].To != 0 {
+		if len(spells) == 0 || s.catalog.Rules().Excludes(name.Dest) || spells[len(spells)-1].To != 0 {
 			continue
 		}
-		p := cutoff.Path{VP: name.VP, Dest: name.Dest, Spell: spells[len(spells)-1], Paths: 1, Weight: 1}
+		p := cutoff.Path{VP: name.VP, Dest: name.Dest, Origin: s.origin, Spell: spells[len(spells)-1], Paths: 1, Weight: 1}
 		for _, e := range h.events {
 			if e != nil && (e.GetClosedAt() == nil || p.From < wire.Time(e.GetClosedAt()) || p.Through <= wire.Time(e.GetBeganAt())) {
 				p.Event, p.Earlier = e.GetId(), cmp.Or(p.Earlier, p.Event)

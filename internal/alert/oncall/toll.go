@@ -16,6 +16,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert/impact"
 	"changewatch.dev/changewatch/internal/alert/outage"
 	"changewatch.dev/changewatch/internal/alert/recovery"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -178,7 +179,16 @@ func (l *looking) toll(rule alert.Rule, e *api.Event, told bool) (toll, error) {
 			x.Unreachable, x.UnreachableWeight = s.Impact(x.Paths).GetUnreachable(), x.Weight*s.UnreachableShare(x.Paths, weights.Of)
 			return x
 		}
-		if t.now, t.most = measure(sample).Unreachable, measure(sample.AtMost()).Unreachable; told && e.GetClosedAt() == nil {
+		most, worst := sample.AtMost(), slices.Clone(sample)
+		l.Peek(func(c *catalog.State) {
+			for i, p := range paths {
+				if dest, _ := route.ParseAddr(p.GetDestination()); c.Rules().Excludes(dest) { // no trace could ever find it back
+					sample.Dismiss(i)
+					most.Dismiss(i)
+				}
+			}
+		})
+		if t.now, t.most = measure(sample).Unreachable, measure(most).Unreachable; told && e.GetClosedAt() == nil {
 			l.Summons.Call(fmt.Sprint("rule ", rule.Name, " event ", e.GetId()), pick(paths, sample.WantsTrace), recovery.LeastWitnesses)
 		}
 		for i, p := range paths {
@@ -188,9 +198,10 @@ func (l *looking) toll(rule alert.Rule, e *api.Event, told bool) (toll, error) {
 				t.inferred = append(t.inferred, drawn{host.PlaceOf(p), sample.Usual(i)})
 			}
 		}
+		sample = worst
 		sample.AtWorst()
-		worst := measure(sample)
-		t.worst, t.each = worst.Unreachable, worst.UnreachableWeight/float64(max(worst.Unreachable, 1))
+		x = measure(sample)
+		t.worst, t.each = x.Unreachable, x.UnreachableWeight/float64(max(x.Unreachable, 1))
 		if x.Tracked, err = l.tracked(rule); err == nil && l.state.MayCover(e, l.now) && sample.DetourBroke() {
 			t.onDetour = rule.Pierces(measure(sample.Counting(func(o digest.Outage) bool { return o.OnDetour && o.Outlasts(o.From) })))
 		}

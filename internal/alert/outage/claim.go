@@ -27,6 +27,8 @@ type Claim struct {
 	Dests []string `cbor:"5,keyasint,omitempty"`
 	// Later are the hops to which its breaks have moved since.
 	Later []string `cbor:"6,keyasint,omitempty"`
+	// Refusers are those of the Hops that refuse.
+	Refusers []string `cbor:"8,keyasint,omitempty"`
 	// Rest says that it has every cut that no event has, since its rule has as many alerts for those as it may.
 	Rest bool `cbor:"7,keyasint,omitempty"`
 }
@@ -65,6 +67,9 @@ func (cl *Claim) Extend(cuts Cuts, now route.Time) {
 		switch {
 		case c.Untold, now != cl.Told && c.outlastsEvent(): // it may have met the next fault
 		case now.Sub(cl.Told) <= forming:
+			if c.Refused {
+				cl.Refusers = with(cl.Refusers, c.At)
+			}
 			if cl.Hops, cl.Links = with(cl.Hops, c.At), with(cl.Links, c.link()); c.Event == 0 {
 				cl.Dests = with(cl.Dests, c.Dest.String())
 			}
@@ -74,7 +79,7 @@ func (cl *Claim) Extend(cuts Cuts, now route.Time) {
 			cl.Later = with(cl.Later, c.At)
 		}
 		spread := !c.Refused && !has(cl.Events, c.Earlier)
-		if c.Paths == 0 && !c.Untold && slices.Contains(sure, c.Event) && (spread || c.Began <= cl.Told) {
+		if c.Paths == 0 && !c.Untold && slices.Contains(sure, c.Event) && (spread || c.Began <= cl.Told || len(cl.Events) == 0) {
 			cl.Follow(c.Event)
 		}
 	}
@@ -82,20 +87,19 @@ func (cl *Claim) Extend(cuts Cuts, now route.Time) {
 
 // Has reports whether a cut is part of the claim's outage. dead says whether a hop passes no path at all.
 func (cl *Claim) Has(c Cut, dead func(hop string) bool) bool {
-	// Only an event can show that a cut is another fault's.
-	unexplained := c.Event == 0 || len(cl.Events) == 0
-	soon := c.From.Sub(cl.Told) < Together
-	switch {
-	case has(cl.Events, c.Event), has(cl.Links, c.link()), has(cl.Events, c.Earlier) && (has(cl.Hops, c.At) || has(cl.Later, c.At) || c.At == "" || len(cl.Hops) == mostNames):
+	// Only an event can show that a refusal is another fault's. A router that is short of refusals makes its paths end a hop early.
+	refusedSoon := c.Event == 0 && c.From.Sub(cl.Told) < Together && (c.Refused && has(cl.Hops, c.At) || !c.Refused && has(cl.Refusers, c.Next) || c.Refused && has(cl.Links, c.At))
+	switch age := cl.Told.Sub(c.From); {
+	case has(cl.Events, c.Event), has(cl.Links, c.link()), refusedSoon:
 		return true
-	case has(cl.Hops, c.At) && (c.From <= cl.Told || unexplained && soon || !c.Refused && dead(c.At)):
+	case has(cl.Events, c.Earlier) && (has(cl.Hops, c.At) || has(cl.Later, c.At) || c.At == "" || len(cl.Hops) == mostNames):
+		return true
+	case has(cl.Hops, c.At) && (age >= 0 || !c.Refused && dead(c.At)):
+		return true
+	case c.Event == 0 && (cl.Rest || len(cl.Events) == 0 && age >= 0 && age < forming):
 		return true
 	}
-	if age := cl.Told.Sub(c.From); c.Event == 0 && (cl.Rest || len(cl.Events) == 0 && age >= 0 && age < forming) {
-		return true
-	}
-	// A router that is short of refusals makes its paths end a hop early.
-	return unexplained && (soon && has(cl.Hops, c.Next) && c.Next != c.At || c.Paths > 0 && len(cl.Dests) > 0 && has(cl.Dests, c.Dest.String()))
+	return c.Paths > 0 && len(cl.Dests) > 0 && (c.Event == 0 || c.From <= cl.Told) && has(cl.Dests, c.Dest.String())
 }
 
 func has[T cmp.Ordered](sorted []T, value T) bool {

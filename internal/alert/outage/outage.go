@@ -107,6 +107,11 @@ func (cs Cuts) Event() uint64 {
 // Told leaves out the cuts that only add up with an outage.
 func (cs Cuts) Told() Cuts { return cs.those(func(c Cut) bool { return !c.Untold }) }
 
+// HasMostOf reports whether it has most of an event's paths that are cut off.
+func (cs Cuts) HasMostOf(event uint64) bool {
+	return slices.ContainsFunc(cs, func(c Cut) bool { return c.Event == event && c.Paths == 0 && !c.Untold })
+}
+
 // Typical returns one that breaks where most do, the first to be found there.
 func (cs Cuts) Typical() (typical Cut) {
 	paths, most := map[[2]string]uint32{}, uint32(0)
@@ -149,10 +154,22 @@ type Rule struct {
 // Divide gives each cut to the claim that follows its event, or else to the first that has it, and looks for outages in the rest.
 func (r Rule) Divide(cuts Cuts, claims []*Claim, followed []uint64, now route.Time) Division {
 	d, rest := Division{Told: make([]Cuts, len(claims))}, Cuts{}
-	for _, c := range cuts {
-		i := slices.Index(followed, c.Event)
-		if i < 0 || c.Event == 0 {
-			i = slices.IndexFunc(claims, func(claim *Claim) bool { return claim.Has(c, r.Dead) })
+	owners, claimed := make([]int, len(cuts)), map[uint64]map[int]uint32{}
+	for n, c := range cuts {
+		if owners[n] = slices.Index(followed, c.Event); owners[n] < 0 || c.Event == 0 {
+			owners[n] = slices.IndexFunc(claims, func(claim *Claim) bool { return claim.Has(c, r.Dead) })
+		}
+		if c.Event != 0 && c.Paths > 0 {
+			if claimed[c.Event] == nil {
+				claimed[c.Event] = map[int]uint32{}
+			}
+			claimed[c.Event][owners[n]] += c.Paths
+		}
+	}
+	for n, c := range cuts {
+		i := owners[n]
+		if by := claimed[c.Event]; c.Paths == 0 && by != nil { // what an event adds goes with most of its paths
+			i = slices.MaxFunc(slices.Sorted(maps.Keys(by)), func(a, b int) int { return cmp.Compare(by[a], by[b]) })
 		}
 		if i >= 0 {
 			d.Told[i] = append(d.Told[i], c)
@@ -228,10 +245,11 @@ func (r Rule) addBeside(told []Cuts, claims []*Claim, rest Cuts, now route.Time)
 	}
 }
 
-// addsUp reports whether a cut counts with the others at its hop. One router refuses every prefix that is withdrawn, and a day's would add up.
-func (c Cut) addsUp(now route.Time) bool { return !c.Refused || now.Sub(c.From) < Together }
+// addsUp reports whether a cut counts with the others at its hop. One router refuses every prefix that is withdrawn,
+// or has many hosts that come and go, and a day's would add up.
+func (c Cut) addsUp(now route.Time) bool { return !c.Refused && !c.AtEnd || now.Sub(c.From) < Together }
 
-// groups returns the cuts of each event, of each last hop and of each origin. One cut may be in several.
+// groups returns the cuts of each event, last hop, origin and destination. One cut may be in several.
 func (r Rule) groups(cuts Cuts, now route.Time) (groups []Cuts) {
 	type key struct {
 		event  uint64
@@ -259,9 +277,10 @@ func (r Rule) groups(cuts Cuts, now route.Time) (groups []Cuts) {
 		case c.addsUp(now):
 			add(key{hop: c.At}, c)
 		}
-		if add(key{event: c.Event}, c); c.Paths > 0 && c.Origin != 0 {
+		if add(key{event: c.Event}, c); c.Paths > 0 && c.Origin != 0 && !c.AtEnd && now.Sub(c.From) < Together {
 			add(key{origin: c.Origin}, c)
-		} else if c.Paths > 0 {
+		}
+		if c.Paths > 0 {
 			add(key{hop: fmt.Sprint("to ", c.Dest)}, c)
 		}
 	}

@@ -42,14 +42,14 @@ func Link(c *api.Cause) string {
 func Summary(w io.Writer, r *api.GetSummaryResponse) {
 	all := r.GetAll()
 	fmt.Fprintf(w, "From %s to %s: %s and %s.\n\n", When(r.GetSince()), When(r.GetUntil()), Count(all.GetEvents(), "event"), Count(all.GetFlaps(), "flap"))
-	if all.GetEvents() > 0 {
+	if all.GetEvents() > 0 || all.GetDarkPathMinutes() > 0 {
 		t := newTable(w, "", "EVENTS", "FLAPS", "MINUTES DARK", "REROUTED", "PATH-MINUTES DARK", "REROUTED", "UNKNOWN", "LARGEST")
 		whole := func(n float64) string { return Number(uint64(math.Ceil(n))) }
 		for _, row := range append(r.GetRows(), all) {
 			t.row(either(row.GetUnsure() > 0, "perhaps ", "")+cmp.Or(row.GetName(), "all"), Number(row.GetEvents()), Number(row.GetFlaps()),
 				fmt.Sprintf("%.1f", row.GetDarkMinutes()), fmt.Sprintf("%.1f", row.GetReroutedMinutes()),
 				whole(row.GetDarkPathMinutes()), whole(row.GetReroutedPathMinutes()), whole(row.GetUnknownPathMinutes()),
-				fmt.Sprintf("event %d, %s", row.GetLargestEventId(), Count(row.GetMostPaths(), "path")))
+				either(row.GetEvents() > 0, fmt.Sprintf("event %d, %s", row.GetLargestEventId(), Count(row.GetMostPaths(), "path")), "no event"))
 		}
 		t.Flush()
 		fmt.Fprintln(w)

@@ -28,6 +28,8 @@ type Break struct {
 	// Beside is the first router that is lost or, if packets are refused or loop, the hop before After.
 	Beside  route.Addr
 	Refused bool
+	// AtEnd says that every router is passed, so that it may only be a host that is down.
+	AtEnd bool
 }
 
 // Spell is a time in which a path's traces stopped short of its usual route.
@@ -52,8 +54,10 @@ func Spells(traces []Trace) (spells []Spell) {
 	var open *Spell
 	corrects := false
 	for i, t := range traces {
+		// A prober calls a silence dark only beside a route that went further, which a cut one on another way did not.
+		stillSilent := open != nil && t.Stop == route.Gap && usual.Stop == route.Reached
 		switch reach := route.ReachOf(usual.Route, t.Route); {
-		case i == 0, !t.Stop.Broken(), reach == route.AsFar, open == nil && (t.Imported || reach == route.Untold):
+		case i == 0, !t.Stop.Broken() && !stillSilent, reach == route.AsFar, open == nil && (t.Imported || reach == route.Untold):
 			if open != nil {
 				open.To, open = t.At, nil
 			}
@@ -97,9 +101,10 @@ func lostRouters(usual, short route.Route) []route.Addr {
 }
 
 func breakOf(usual, short route.Route) Break {
-	b := Break{After: short.Last(), Beside: short.Last(), Refused: short.Stop != route.Dark}
-	if !b.Refused {
-		if lost := lostRouters(usual, short); len(lost) > 0 {
+	lost := lostRouters(usual, short)
+	b := Break{After: short.Last(), Beside: short.Last(), Refused: short.Stop == route.Unreachable || short.Stop == route.Loop}
+	if b.AtEnd = len(lost) == 0 && short.Stop != route.Loop; !b.Refused {
+		if len(lost) > 0 {
 			b.Beside = lost[0]
 		}
 		return b

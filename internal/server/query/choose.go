@@ -305,7 +305,7 @@ func (c *chooser) latest(s *shard.State, vp *shard.VantagePoint) (paths *roaring
 		}
 		return paths, past, err
 	case c.CutOff:
-		return roaring.AndNot(vp.Stopped(), s.Excluded()), past, nil
+		return roaring.AndNot(roaring.Or(vp.Stopped(), vp.Faded()), s.Excluded()), past, nil
 	case c.Zones != nil:
 		past = rewind{at: c.Zones.At - 1, hops: c.Zones.Hops(vp)}
 	case len(c.Through) > 0 && c.At != 0:

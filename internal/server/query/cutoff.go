@@ -53,17 +53,23 @@ var cutOp = newOp("cutoff", func(r *read, q *cutQuestion) (*[]cutoff.Path, error
 	if err != nil {
 		return nil, err
 	}
-	sets, n, err := c.ofEach(func(s *shard.State, vp *shard.VantagePoint) *roaring.Bitmap {
-		return roaring.AndNot(vp.Stopped(), s.Excluded())
-	})
 	var all []cutoff.Path
-	c.OneIn = max(min(q.OneIn, n/fewCut), n/mostCut, 1)
-	for index, paths := range sets {
-		if err == nil && paths != nil {
-			err = c.eachCut(index, c.sample(index, paths), func(p cutoff.Path) { all = append(all, p) })
+	// The many that have faded must not thin the sample of the others.
+	for _, index := range []func(*shard.VantagePoint) *roaring.Bitmap{(*shard.VantagePoint).Stopped, (*shard.VantagePoint).Faded} {
+		sets, n, err := c.ofEach(func(s *shard.State, vp *shard.VantagePoint) *roaring.Bitmap {
+			return roaring.AndNot(index(vp), s.Excluded())
+		})
+		c.OneIn = max(min(q.OneIn, n/fewCut), n/mostCut, 1)
+		for vp, paths := range sets {
+			if err == nil && paths != nil {
+				err = c.eachCut(vp, c.sample(vp, paths), func(p cutoff.Path) { all = append(all, p) })
+			}
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	return &all, err
+	return &all, nil
 })
 
 // ofEach returns some of each vantage point's paths that pass the filter, by its index, and the number of them all.
@@ -118,7 +124,7 @@ func (c *chooser) cutPath(cat *catalog.State, s *shard.State, vp *shard.VantageP
 		} else if e != nil && e.Opened == 0 && e.Round == 1 {
 			return
 		}
-		if p.Earlier == 0 && p.Event != uint64(id) {
+		if p.Event != uint64(id) && (p.Earlier == 0 || p.Earlier == uint64(id)) {
 			p.Earlier = p.Event
 		}
 		p.Event = uint64(id)
@@ -155,7 +161,7 @@ func (c *spellCache) of(index int, s *shard.State, vp *shard.VantagePoint, dests
 	k := found.(*spellsOfVP)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.of != weak.Make(vp) || len(k.spells) > 2*int(vp.Stopped().GetCardinality())+fewCut {
+	if k.of != weak.Make(vp) || len(k.spells) > 2*int(vp.Stopped().OrCardinality(vp.Faded()))+fewCut {
 		k.of, k.spells = weak.Make(vp), map[routeset.Dest]keptSpell{}
 	}
 	spells := make([]cutoff.Spell, len(dests))

@@ -46,6 +46,8 @@ func TestAPathThatNoEventHasIsCutOffUntilItIsTracedBack(t *testing.T) {
 		w.restart()
 		s = query.New(w.still())
 		expect("after three days and a restart", "true 72h0m10s true")
+		w.find(time.Second, 4, route.Route{Hops: via(east, 4).Hops[:2], Stop: route.Gap}, shard.NotSpreading)
+		expect("when it is silent on another way", "true 72h0m11s true")
 		w.find(time.Second, 4, via(west, 4), shard.NotSpreading)
 		expect("once it is back", "")
 	})

@@ -14,11 +14,19 @@ import (
 // Stopped returns the tracked paths of EverCut whose stored routes are broken. The caller owns it.
 func (v *VantagePoint) Stopped() *roaring.Bitmap { return roaring.And(&v.stopped, v.Routes.Tracked()) }
 
+// Faded is Stopped for the routes that end in a gap. Most lead to destinations that never answered.
+func (v *VantagePoint) Faded() *roaring.Bitmap { return roaring.And(&v.faded, v.Routes.Tracked()) }
+
 func (v *VantagePoint) indexStop(d routeset.Dest, stop route.Stop) {
-	if stop.Broken() && v.everCut.has(d) {
+	if !v.everCut.has(d) {
+		return
+	}
+	v.stopped.Remove(uint32(d))
+	v.faded.Remove(uint32(d))
+	if stop.Broken() {
 		v.stopped.Add(uint32(d))
-	} else {
-		v.stopped.Remove(uint32(d))
+	} else if stop == route.Gap {
+		v.faded.Add(uint32(d))
 	}
 }
 
@@ -47,7 +55,7 @@ func (s *State) Spells(vp *VantagePoint, dests []routeset.Dest, since route.Time
 			}
 			traces, settled, overImport = append(traces, t), settled && p.fate != AwaitsFate, t.Imported
 		}
-		if since != 0 && len(traces) > 0 && traces[0].Stop.Broken() {
+		if since != 0 && len(traces) > 0 && traces[0].Stop != route.Reached {
 			older = append(older, d)
 		} else {
 			visit(d, cutoff.Spells(traces), settled)

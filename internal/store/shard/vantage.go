@@ -55,8 +55,8 @@ type VantagePoint struct {
 	// These begin at cluster version 2. overImported has the paths whose checked route an import has replaced,
 	// and everCut those that have had a route which stops short of the one before.
 	overImported, everCut pathSet
-	// stopped is an index, and is not stored.
-	stopped roaring.Bitmap
+	// stopped and faded are indexes, and are not stored.
+	stopped, faded roaring.Bitmap
 }
 
 // notes hold the replies that contradict routes.
