@@ -54,7 +54,7 @@ Faults that independent models saw while testing format 3, and that have neither
 ## Around cluster version 2
 
 - A report's path-minutes are fewer than its rounds' paths times their lengths, and rightly: it stops counting a path that is seen home. In one recorded run it gave 1,140, the rounds 1,204, and the true repairs 1,048.
-- The audit's check 5g failed once in 8,929 cases, in a rolling upgrade: a path that was inferred to have moved had a current route. By the code that happens only through `tracedClear`, for a path traced during the round onto another event's route, which is meant. The check knows no such case. It was not reproduced, and is unchanged.
+- The audit's check 5g failed once in 8,929 cases, in a rolling upgrade: a path that was inferred to have moved had a current route. By the code that happens only through `tracedClear`, for a path traced during the round onto another event's route, which is meant. The check knows no such case. It came again, 5 times in 6,645 cases and all after the upgrade, in `audit -old` with 0.4.0, `-rolling -upkeep -seed 70301`. Those cases were not examined.
 - [An alert's traces](bugs/traces-repeated-across-failovers.md#the-cause-at-full-size) may still count as `reissued_probes` at full size.
 - A removed destination leaves about 380 bytes.
 - A row that went from an address to its prefix under 0.3.0 stays tracked when it leaves the list after the upgrade. It looks like one that was also added by hand.
