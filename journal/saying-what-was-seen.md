@@ -57,6 +57,8 @@ A link behind one that was degraded in the last minute now waits a minute, unles
 | Such a link waits a minute ([patch](saying-what-was-seen-wait-a-minute.patch)) | 94 | 89 | 1 | 79.5 |
 | **It is blamed at once, but not as sure, and withdrawn if the other explains it** | 95 | 91 | 1 | 77.6 |
 
+Two later builds, whose probers and planners had changed too, gave 96, 90 and 3, and then 96, 91 and 1. The second scored the same with and without the rule for a fault's last minute, since no fault of that scenario ends. The first had no such control.
+
 **No end.** An end needed two minutes with 100 probes each, which a small link never has, and a link with under four probes in a shard was not even reported. Scant minutes now add up, and a heavy loss is ruled out by a likelihood ratio: 30% takes about 30 clean probes.
 
 **Baselines across a failover.** Handing over every usual round trip is 100 MB a minute at full size. One anchor for each link is 2.5 MB, and helps only if the same vantage point asks again.
