@@ -62,3 +62,33 @@ The ideas that share a row were not measured apart. The last row gains nothing h
 
 `false_undone` fell from 3 to 0, and `late_closings` from 19 to 15. `wrong_old_routes` rose from 0 to 4 in one run, `repair_events` from 0 to 1, and `wrong_places` from 2 to 3.
 One run, 61079, had 34 `unaccounted_paths`, in the accounts of two changes to one destination. Their cause was not found. Two of the worse events were the black holes that led to the last rule.
+
+## At full size
+
+`eval` of `bad-day.yaml`, on seeds that were tuned on. The runs were cut short to save time, so recall is lower than at two minutes, and nothing was undone.
+"Never moved" is the most that one event reported in any second.
+
+| Seed | Build | Ended at | Precision of `depeer`, `shift`, `peering` | Their recall | Never moved | `false_events` | `false_changed` | Duplicates | `link`'s `reach_s` |
+|---|---|---|---|---|---|---|---|---|---|
+| 62001 | 0.4.0 | 165 s | 0.60, 0.58, 0.95 | 1.00, 0.01, 0.80 | 149,000 | 2 | 25 | 16 | 7.0 |
+| | Fair samples and ties | 65 s | 0.97, 0.97, 0.97 | 0.99, 0.94, 0.01 (withheld until 40 s old) | 10,000 | 0 | 10 | 8 | 10.5 |
+| | All, and the first patch below | 75 s | 0.99, 0.97, 0.98 | 1.00, 0.98, 0.60 | **139,000** | 0 | 5 | 14 | 8.5 |
+| | That, with pooled classes and the second patch | 70 s | 1.00, 1.00, 0.98 | 0.99, 0.99, 0.76 | 2,000 | 0 | 0 | 14 | 9.0 |
+| 62003 | 0.4.0 | 165 s | 0.96, 0.66, 1.00 | 1.00, 0.83, 0.00 | 316,000 | 2 | 17 | 6 | 4.0 |
+| | Up to one router | 100 s | 1.00, 1.00, 0.70 | 1.00, 0.90, 1.00 | 3,000 | 1 | 3 | 15 | 3.5 |
+| | With settled keys | 70 s | 1.00, 1.00, 0.85 | 1.00, 0.83, 1.00 | **139,000** | 1 | **64** | 11 | 3.5 |
+| | All, and the first patch | 75 s | 1.00, 1.00, 0.78 | 1.00, 0.78, 1.00 | 16,000 | 1 | 0 | 17 | 4.0 |
+
+The 139,000 on 62003 were at a site that a hop's key had implied. Such a hop now needs a roll call. On 62005, the peak fell from 1,172,000 to 23,000 with the first ties and samples.
+On 62001 the link is found by another first site in each build, so its `reach_s` may be noise. It was worse in every run.
+
+## What is left
+
+- **Sites at sprayed hops** are the largest source of wrong answers. A roll call repeats its moved samples only if the change that led to it looked like a balancer's.
+  [Repeating them wherever some have stayed](one-cause/repeat-mixed-rolls.patch) took `false_changed` from 64 to 0 on 62003. It is not merged: on its first seed, `TestAShardUsesTheClassesThatAnotherHasSeen` then found its event 13 s late.
+  That story's calls take four samples of a hop that has lost 30%, and it fails on 6 of 32 runs without the patch and 8 with it. More first samples may mend both.
+- **A restart keeps a class's one stale move, and drops its hundred stays.** That is the guess for the 139,000 on 62001. [The patch](one-cause/restart-forgets-stray-moves.patch) ran once, in a run that had no such site, so it is unproven.
+- **A new peering takes in other events' small sites**, by a border or hop that both have left (62003). A narrow site's keys are not yet held against the traffic.
+- **Duplicates have not fallen at full size.** Most are a de-peering's side effects: paths to the same origins that never crossed its border. Only the origin ties them.
+- **A session's first dead link** still joins a link of its AS that failed seconds before, if it had not been heard between (`crowded` 62102). Only a split can mend that, and a split needs the ledger to pass proofs between open events.
+- A path that stayed cut off between two events has the cut as its old route until it is traced again. Those now go first, which shortens that time and does not end it.
