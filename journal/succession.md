@@ -34,7 +34,7 @@ A role that lapses also makes a mistake cheap: stop the wrong cluster, and the r
 
 - Two clusters that cannot reach each other both take writes. No protocol can help that, short of a third party. The old one's writes stay in its directories, and its backup still works.
 - An old server that starts takes writes for up to a second, until the next call.
-- A drill that starts out of production's reach, with a prober and the production key, replaces production if the two are then connected, until it is stopped. The manual says to give such a copy another key.
+- A drill that starts out of production's reach, with a prober and the production key, replaces production if the two are then connected, until it is stopped. The manual says to give such a copy another key. An old cluster could refuse to give way while its own probers call, but those are just the results that get lost. Letting the side with more probers win would serve both cases, and was not built.
 - Two restores of one backup do not know of each other. The calls end after 30 days without an answer, since the addresses may be given to others.
 
 ## Tests
