@@ -41,7 +41,8 @@ def follow(server: str, tls: ssl.SSLContext, cursor: Path) -> None:
             if "error" in update:
                 raise ConnectionError(update["error"])
             for event in update["events"]:
-                print(f"Event {event['id']}: {event['headline']}", flush=True)
+                if event["headline"]:  # an event whose effect is slow comes without, and then again
+                    print(f"Event {event['id']}: {event['headline']}", flush=True)
             draft = cursor.with_name(cursor.name + ".new")
             draft.write_text(update["cursor"])
             draft.replace(cursor)
