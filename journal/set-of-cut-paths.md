@@ -56,7 +56,7 @@ The old tests of sums and spreads were kept, and run against the new design. The
 Two more came later. On a mock network, a second fault within the hold was claimed, since the undone event still seemed to have its paths. A path that is first found cut off after its event's end now goes by its place alone.
 And by reading: hosts that keep going away would each have raised an alert under a rule on one path, without bound.
 
-An independent model then tried it on a mock network, and found five more within minutes:
+An independent model then tried it on a mock network, and found more within minutes:
 
 | Fault | Cause, and cure |
 |---|---|
@@ -64,6 +64,9 @@ An independent model then tried it on a mock network, and found five more within
 | A dark path was rerouted, and its alert closed | Its new route was stored as a `gap`. That no longer ends the spell of a destination that used to answer |
 | 36 hosts of one AS went away one by one, and the default rule paged | They added up by origin, for a day. A host's silence no longer adds up by origin, and by hop only for 30 minutes |
 | Excluding an open event's paths left its alert firing | The event still inferred them |
+| One host that was down swallowed any later event on its path | Its alert followed that event. Paths that were dark before an event no longer speak for the others |
+| A page for 0 measured paths and 2 inferred | The event's sample vouched for them. Only the set does now |
+| A new leader repeated a draw's trace | Each list now says since when a trace will do |
 | 50 paths counted as 50 measured and 50 more | A path in two events named the later one twice |
 
 ## Inference
@@ -109,5 +112,6 @@ Witnesses. A shard that loses its data loses the set with it, and nothing else k
 
 - A path counts from its first dark trace. One that is dark at its first trace ever has no usual route, and is in no set.
 - The only sign of a destination that never answers may be its last router's silence. That takes an event, as before.
+- A host that answers only TCP is not asked again once its route is dark. After an outage it ends in a `gap`, and holds the alert until it is removed.
 - An outage that outlasts the history, of 30 days, becomes its paths' usual route.
 - Without an event nothing is inferred, so a rule needs that many paths traced. That is slow where a round of all paths is.

@@ -236,3 +236,21 @@ func TestHostsOfOneNetworkThatGoAwayOneByOnePageNobody(t *testing.T) {
 	s.run(time.Minute)
 	s.expect("opened")
 }
+
+func TestAHostThatIsDownHidesNoLaterEventThatCrossesItsPath(t *testing.T) {
+	s := newScene(t, bank)
+	down := s.vanish(1, 6)
+	s.run(80 * time.Second)
+	home, guess := s.way(1, 2, 6, 99), s.way(1, 2)
+	guess.Predicted = true
+	s.move("ams", 40, home, guess)
+	for _, p := range s.paths {
+		p.Route, p.State, s.truth[p] = home, api.PathState_PATH_STATE_INFERRED_CHANGED, s.way(1, 2)
+	}
+	truth := s.truth
+	s.paths, s.loose, s.truth = append(s.paths, down...), nil, nil
+	s.run(20 * time.Second) // in which it is the event's only path that was traced
+	s.truth = truth
+	s.run(20 * time.Second)
+	s.expect("opened opened")
+}

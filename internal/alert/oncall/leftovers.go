@@ -102,7 +102,7 @@ func (r *ruling) leftByRound(round *api.Event) (left leftover, _ error) {
 			sample.Dismiss(i)
 		}
 	}
-	r.Summons.Call(fmt.Sprint("alert ", round.GetId(), round.GetRound(), filter), wanted, summons.Most)
+	r.Summons.CallSince(fmt.Sprint("alert ", round.GetId(), round.GetRound(), filter), wanted, summons.Most, max(wire.Time(round.GetClosedAt()), r.now.Add(-recountEvery)))
 	left.paths = sample.Impact(all).GetUnreachable()
 	left.back = worst - min(worst, left.paths)
 	return left, nil

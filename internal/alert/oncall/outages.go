@@ -86,7 +86,10 @@ func (r *ruling) cuts() (cuts outage.Cuts, err error) {
 	byEvent, passed := map[uint64]outage.Cuts{}, map[uint64]uint32{}
 	for _, p := range set.Paths {
 		byEvent[p.Event] = append(byEvent[p.Event], r.cutOf(p))
-		if !slices.ContainsFunc(r.claimants, func(a *alert.Alert) bool { return a.Event == p.Event }) { // or it holds both events' alerts
+		follows := func(id uint64) bool {
+			return slices.ContainsFunc(r.claimants, func(a *alert.Alert) bool { return a.Event == id })
+		}
+		if !follows(p.Event) || !follows(p.Earlier) { // or it holds both events' alerts
 			passed[p.Earlier] += p.Paths
 		}
 	}
@@ -249,26 +252,34 @@ func (r *ruling) passesNothing(cuts outage.Cuts, hop string) bool {
 
 // confirm has as many paths traced as it takes to tell whether some outages match. Those may share paths.
 func (r *ruling) confirm(doubtful []outage.Cuts) {
-	wanted := map[host.Place]*api.Path{}
+	drawn, wanted := map[uint64]bool{}, map[host.Place]outage.Cut{}
 	for _, cuts := range doubtful {
 		unsure := byVantagePoint(slices.DeleteFunc(slices.Clone(cuts), func(c outage.Cut) bool {
 			young := c.Began != 0 && c.Closed == 0 && (!c.Ripe || r.now.Sub(c.Traced) < retraceAfter) // its event may yet bear it out
 			return young || c.Sure > 0 || r.confirmed(c) || r.now.Sub(c.Traced) < cutoff.LeastSpell
 		}))
-		var paths []*api.Path
 		for _, its := range unsure { // any of them may be down
-			paths = append(paths, pathsOf(its, min(1+4*outage.EnoughSure/len(unsure), outage.EnoughSure))...)
-		}
-		for _, id := range cuts.Events() {
-			if t := r.tolls[id]; t != nil && r.events[id].GetClosedAt() == nil {
-				paths = append(paths, t.draw.next(t.inferred, r.now)...)
+			for _, c := range its[:min(len(its), 1+4*outage.EnoughSure/len(unsure), outage.EnoughSure)] {
+				wanted[host.Place{VP: string(c.VP), Dest: c.Dest.String()}] = c
 			}
 		}
-		for _, p := range paths {
-			wanted[host.PlaceOf(p)] = p
+		for _, id := range cuts.Events() {
+			if e, t := r.events[id], r.tolls[id]; t != nil && e.GetClosedAt() == nil && !drawn[id] {
+				drawn[id] = true
+				r.Summons.CallSince(fmt.Sprint("rule ", r.rule.Name, " draw ", id), t.draw.next(t.inferred, r.now), summons.Most, wire.Time(e.GetBeganAt()))
+			}
 		}
 	}
-	r.Summons.Call("rule "+r.rule.Name, slices.Collect(maps.Values(wanted)), summons.Most)
+	r.again("rule "+r.rule.Name, slices.Collect(maps.Values(wanted)))
+}
+
+// again has paths traced unless they have been since they were read.
+func (r *ruling) again(asker string, cuts outage.Cuts) {
+	for _, its := range byVantagePoint(cuts) {
+		its = its[:min(len(its), summons.Most)]
+		last := slices.MaxFunc(its, func(a, b outage.Cut) int { return cmp.Compare(a.Traced, b.Traced) })
+		r.Summons.CallSince(asker, pathsOf(its), summons.Most, last.Traced)
+	}
 }
 
 // confirmed reports whether a second trace has lately found a path cut off, and since its event's end, if it has had one.
@@ -286,15 +297,11 @@ func (r *ruling) retrace(asker string, cuts outage.Cuts) {
 		return c.Traced > wire.Time(e.GetClosedAt()) && r.now.Sub(c.Traced) < min(max(r.now.Sub(c.From)/10, retraceAfter), recountEvery)
 	})
 	slices.SortStableFunc(due, func(a, b outage.Cut) int { return cmp.Compare(a.Traced, b.Traced) })
-	var paths []*api.Path
-	for _, its := range byVantagePoint(due) {
-		paths = append(paths, pathsOf(its, summons.Most)...)
-	}
-	r.Summons.Call(asker, paths, summons.Most)
+	r.again(asker, due)
 }
 
-func pathsOf(cuts outage.Cuts, most int) (paths []*api.Path) {
-	for _, c := range cuts[:min(len(cuts), most)] {
+func pathsOf(cuts outage.Cuts) (paths []*api.Path) {
+	for _, c := range cuts {
 		paths = append(paths, &api.Path{VantagePoint: string(c.VP), Destination: c.Dest.String()})
 	}
 	return paths

@@ -143,6 +143,7 @@ func TestACustomerWhoIsCutOffAgainPagesWhileTheRestOfTheOutageGoesOn(t *testing.
 	s.expect("opened updated updated")
 	ended := s.state().Alerts[0].Postings["own"].Ended
 	s.earlier = &api.Event{Id: 1, Round: 2, Status: api.EventStatus_EVENT_STATUS_OPEN, BeganAt: wire.Stamp(s.now), OpenedAt: wire.Stamp(s.now)}
+	s.failAgain(s.earlierPaths)
 	s.run(2 * alert.DefaultWait)
 	s.expect("opened updated updated closed opened")
 	if own := s.state().Alerts[0].Postings["own"]; ended == 0 || own.Ended != 0 {
@@ -156,6 +157,14 @@ func TestACustomerWhoIsCutOffAgainPagesWhileTheRestOfTheOutageGoesOn(t *testing.
 	s.end(undone)
 	s.run(10 * time.Minute) // the hold has grown with the lull
 	s.expect("opened updated updated closed opened updated closed")
+}
+
+// failAgain has paths traced on their new routes a moment later.
+func (s *scene) failAgain(paths []*api.Path) {
+	for _, p := range paths {
+		p.Route = proto.CloneOf(p.GetNewRoute())
+		p.Route.MeasuredAt = wire.Stamp(s.now)
+	}
 }
 
 // failsAgainWhileHeld has an outage come again long after its repair, which had left a few paths dark.
@@ -172,6 +181,7 @@ func failsAgainWhileHeld(t *testing.T) *scene {
 	s.end(undone)
 	s.run(4 * alert.DefaultHold)
 	s.event = &api.Event{Id: 1, Round: 2, Status: api.EventStatus_EVENT_STATUS_OPEN, BeganAt: wire.Stamp(s.now), OpenedAt: wire.Stamp(s.now)}
+	s.failAgain(s.paths)
 	s.run(2 * alert.DefaultWait)
 	return s
 }

@@ -143,7 +143,12 @@ func (r *ruling) withToll(e *api.Event, cuts outage.Cuts, found uint32) (outage.
 				cuts[i].Sure = max(c.Sure, float64(c.Paths)*min(float64(less(t.now))/float64(measured), 1))
 			}
 		}
-		seen := min(max(measured, less(t.seen)), less(t.now))
+		seen := min(measured, less(t.now))
+		if r.Host.Mixed() { // the set lacks the shards of older servers
+			seen = max(seen, min(less(t.seen), less(t.now)))
+		} else if measured == 0 {
+			break
+		}
 		more.Sure = float64(seen-min(seen, measured)) + float64(less(t.now)-seen)*share
 	case brief && t.seen > 0 && !r.claimed(id):
 		cuts = append(cuts, outage.Cut{Path: cutoff.Path{Spell: cutoff.Spell{Event: id}}, Sure: float64(less(t.worst)), Each: t.each, Over: true, Quiet: more.Quiet})
@@ -189,7 +194,7 @@ func (l *looking) toll(rule alert.Rule, e *api.Event, told bool) (toll, error) {
 			}
 		})
 		if t.now, t.most = measure(sample).Unreachable, measure(most).Unreachable; told && e.GetClosedAt() == nil {
-			l.Summons.Call(fmt.Sprint("rule ", rule.Name, " event ", e.GetId()), pick(paths, sample.WantsTrace), recovery.LeastWitnesses)
+			l.Summons.CallSince(fmt.Sprint("rule ", rule.Name, " event ", e.GetId()), pick(paths, sample.WantsTrace), recovery.LeastWitnesses, l.now.Add(-retraceAfter))
 		}
 		for i, p := range paths {
 			if sample.SeenCutOff(i) {

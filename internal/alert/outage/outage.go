@@ -155,6 +155,7 @@ type Rule struct {
 func (r Rule) Divide(cuts Cuts, claims []*Claim, followed []uint64, now route.Time) Division {
 	d, rest := Division{Told: make([]Cuts, len(claims))}, Cuts{}
 	owners, claimed := make([]int, len(cuts)), map[uint64]map[int]uint32{}
+	fresh := map[uint64]bool{}
 	for n, c := range cuts {
 		if owners[n] = slices.Index(followed, c.Event); owners[n] < 0 || c.Event == 0 {
 			owners[n] = slices.IndexFunc(claims, func(claim *Claim) bool { return claim.Has(c, r.Dead) })
@@ -164,11 +165,15 @@ func (r Rule) Divide(cuts Cuts, claims []*Claim, followed []uint64, now route.Ti
 				claimed[c.Event] = map[int]uint32{}
 			}
 			claimed[c.Event][owners[n]] += c.Paths
+			fresh[c.Event] = fresh[c.Event] || c.From >= c.Began
 		}
 	}
 	for n, c := range cuts {
 		i := owners[n]
 		if by := claimed[c.Event]; c.Paths == 0 && by != nil { // what an event adds goes with most of its paths
+			if !fresh[c.Event] && (i < 0 || !has(claims[i].Events, c.Event) && followed[i] != c.Event) { // those that were dark before it speak for no others
+				by[-1] += c.Inferred
+			}
 			i = slices.MaxFunc(slices.Sorted(maps.Keys(by)), func(a, b int) int { return cmp.Compare(by[a], by[b]) })
 		}
 		if i >= 0 {

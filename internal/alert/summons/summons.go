@@ -63,6 +63,13 @@ func (s *Lists) Call(asker string, paths []*api.Path, most int) {
 	})
 }
 
+// CallSince is Call for which any trace after some time will do, so that a new leader repeats none.
+func (s *Lists) CallSince(asker string, paths []*api.Path, most int, after route.Time) {
+	s.CallFor(asker, paths, most, func(route.Time) probe.Errand {
+		return probe.Errand{Asker: probe.Alert, ID: uint64(crc32.ChecksumIEEE([]byte(asker))), After: after}
+	})
+}
+
 // CallFor replaces an asker's lists at the paths' vantage points. Their order is mixed, so that the first few speak for the rest.
 func (s *Lists) CallFor(asker string, paths []*api.Path, most int, errand errandAt) {
 	byVP := map[string][]string{}
