@@ -8,7 +8,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
-// Each origin announces three destinations apart, which only the other shard's routes show. They move at ams,
+// Each origin announces three destinations apart, which only the other shard's routes show. They move in the shard of ams,
 // where a probe for each path would take two minutes.
 func TestAShardUsesTheClassesThatAnotherHasSeen(t *testing.T) {
 	apart := func(p path) bool { return p.dest%10 >= 7 }
@@ -21,7 +21,7 @@ func TestAShardUsesTheClassesThatAnotherHasSeen(t *testing.T) {
 		}
 		return fmt.Sprintf("v-%s b1 q1", p.vp)
 	}
-	moves := func(p path) bool { return p.vp == "ams" && apart(p) }
+	moves := func(p path) bool { return shard.Of(p.vp, 2) == shard.Of("ams", 2) && apart(p) }
 	for name, fail := range map[string]func(*world){
 		"in calm":                func(*world) {},
 		"under new leaders":      (*world).elect,
