@@ -90,6 +90,17 @@ Every report names two digests: of the shard's own sorting, and of the pooled on
 - A new pool waits for all shards, or ten seconds, before it merges. The shards keep the last pool's meanwhile.
 - A release that knows no sortings ignores the two fields, and offers and answers nothing. Nothing is logged.
 - A transfer that fails is not sent again with its report, and is retried ever more slowly. A slow link then leaves a shard with its own classes.
-- At full size a shard's sorting is 1.1 MB, and the pooled one 2.5 MB.
+
+## Cost
+
+| At 250,000 destinations | |
+|---|---|
+| A shard's sorting; the pooled one | 1.1 MB; 2.5 MB |
+| Drawing the atlas of 25 vantage points, on a busy machine | 2.2 s, against 1.0 s. A leader with no standby's atlas waits for that |
+| The pool's merge of 16 shards | 0.15 s |
+| Of 160, in `BenchmarkPoolAt160Shards` | 1.4 s, in 515 steps of 2.7 ms. That is 52 s after the 16 s of transfers |
+| The pool's memory, by reckoning | 2 MB for each shard |
+
+The exchange has not been timed on real servers at full size, nor run beside a real 0.4.0. [studies.patch](pooled-classes/studies.patch) has the programs behind the tables.
 
 [A backlog of samples](backlog.md#what-it-gains) has what the whole gains.
