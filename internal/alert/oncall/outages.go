@@ -102,6 +102,7 @@ func (r *ruling) cuts() (cuts outage.Cuts, err error) {
 	for _, id := range sortedKeys(byEvent) {
 		cuts = append(cuts, byEvent[id]...)
 	}
+	cuts.InferOnce()
 	return cuts, r.noteLost(set.LostAt)
 }
 

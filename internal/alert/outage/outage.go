@@ -225,6 +225,31 @@ type name struct {
 
 func (c Cut) name() name { return name{c.VP, c.Dest, c.Event} }
 
+// InferOnce leaves to a later event the paths that an open one infers too. Those are as large a share as of its measured ones.
+func (cs Cuts) InferOnce() {
+	measured, shared, inferred := map[uint64]float64{}, map[[2]uint64]float64{}, map[uint64]float64{}
+	for _, c := range cs {
+		measured[c.Event] += float64(c.Paths)
+		inferred[c.Event] += float64(c.Inferred)
+		if c.Earlier != 0 && c.Event != 0 {
+			shared[[2]uint64{c.Earlier, c.Event}] += float64(c.Paths)
+		}
+	}
+	for i, c := range cs {
+		if c.Inferred == 0 || c.Closed != 0 {
+			continue
+		}
+		own := float64(c.Inferred)
+		for pair, paths := range shared {
+			if pair[0] == c.Event && paths > 0 {
+				own -= inferred[pair[1]] * paths / measured[pair[1]]
+			}
+		}
+		own = max(own, 0)
+		cs[i].Inferred, cs[i].Sure = uint32(math.Round(own)), c.Sure*own/float64(c.Inferred)
+	}
+}
+
 // countOnce takes the paths that a closed event has not seen back for those of the events that began since.
 func (cs Cuts) countOnce() {
 	for i, left := range cs {
