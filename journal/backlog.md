@@ -33,12 +33,16 @@ None has [the ties by evidence](one-cause.md) unless it says so. The figures bef
 | Event | Seed | Before | After | `false_events` | `false_changed` |
 |---|---|---|---|---|---|
 | `peering` | 62001 | 0.889, 0.972 | 75.5 s | 4 → **7** | 62 → **71** |
-| `peering` | 62002 | 0.799, 0.975 | 52.5 s | 1 → 1 | ? → 0 |
+| `peering` | 62002 | 0.799, 0.975 | 52.5 s | 1 → 1 | 0 → 0 |
 | `peering` | 62006 | 0.650, 0.933 | 0.985, 0.996 | ? → 0 | ? → 0 |
 | `shift` | 62006 | 0.965, 0.998 | 0.984, **0.970** | 0 → **3** | 0 → **24** |
 | `depeer` | 62001 | 0.973, 0.985 | 0.981, 0.999, and one `false_undone` | 4 → 3 | 8 → **34** |
 | `peering` | 64001, unseen | | 96 s | 2 | 1 |
 | `shift` | 64002, unseen | | 120.5 s | 2 | 150 |
+| `hole`, with the ties | 64003, unseen | | 62.5 s | 0 | 0 |
+| `peering`, with the ties | 64004, unseen | | 39 s | 1 | 0 |
+
+In the four pairs that have both, `max_probes_per_router` went from 3,192 to 2,886, **from 1,899 to 3,744**, from 2,349 to 2,418, and from 14,058 to 12,107. `detect_s` went from 9, 16.5, 13 and 5 to 10, 17.5, 11.5 and 4.5.
 
 **The guard on wrong answers is not shown to hold at full size.** Those that were read are sites in a core AS with per-packet balancers, which come and go from run to run before this change too. In `shift` 62006 one was merged into the true event.
 That run deferred every test of a swap, and slowed the bursts that relearn a lost way. Both could delay learning a balancer, so a site's first 16 tests now go at once and those bursts are not slowed. The run was not repeated.
