@@ -46,6 +46,7 @@ Faults that independent models saw while testing format 3, and that have neither
   With stalls of 0.35 s first, writes took up to 1.2 s in 5 runs of 6, all within the first 5 s. Without them, none did in 9 runs. One write failed, at the first stop, as one that may or may not be stored.
 
 **Outages and their reports**
+- An outage on an older event's detour can page under that event's headline, a few seconds before its own event is judged.
 - An outage that came again on its detour, after a rolling restart, once paged as "17 of 45 unreachable (28 got through again)" while all 45 were dark. Eight runs on one server did not repeat it. By reading, `yield` counts each path 10 s after its own turn, and the rule matched part-way. The alert now also gives the measured count, and rules no longer go by `yield` alone. The headline still does.
 - As a rationed refusal of silent destinations was repaired, its inferred paths became `no_answer` in 3 runs of 5, so the closed event had too few. It did not in 2 runs since silent traces of those paths were stopped.
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.

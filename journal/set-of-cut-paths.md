@@ -104,6 +104,17 @@ But a dark path never passes its check, so the checked ones are no draw. An old 
 The page no longer needs an event, but the place and the inferred paths do. The planner now rules again on the changes that cut three paths of a vantage point off at one hop and found no event.
 It does so on the cluster's clock, so that the shards speak together, at intervals that double. In a story with a black hole and eleven elections, no event came in 2 seeds of 2 before, and one comes in both now.
 
+## On real routers
+
+`incidents/paging.py` cuts off 60 paths on FRR, and counts a real Alertmanager's pages. Five to ten runs shared three cores.
+
+| | Paged once, and resolved once | Seconds to the page | Had no event then |
+|---|---|---|---|
+| The catalog's leader is killed every 8 s | 10 of 10 | 26 to 39 | 8 |
+| An upgrade from 0.4.0 begins 0 to 40 s into the outage | 10 of 10 | 25 to 50 | 5 |
+
+Five of the upgrades ran one commit before the last. Another 25 runs on earlier builds all passed too. The rule was the same in each, so they say nothing of other rules.
+
 ## What stayed
 
 Witnesses. A shard that loses its data loses the set with it, and nothing else knows the usual routes.
