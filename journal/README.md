@@ -55,6 +55,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Making the model fit to run](model-cost.md)
 - [What the planner costs at full size](planner-cost.md)
 - [Dividing the planner](dividing-the-planner.md)
+- [One closing rule: a repair needs a reply from the lost hop](one-closing-rule.md). Not merged yet.
 - [Bounding the model's work](model-budgets.md)
 - [The model: why it misses events, and why it lags on busy servers](model-misses.md)
 - [The new planner on real servers at full size](model-at-scale.md)
