@@ -32,7 +32,7 @@ A merge did not keep the smaller event's leads. That had not mattered while site
 
 ## Imports alone
 
-Each run at full size showed three to six events made of stale imports, nearly all to the probers' own AS. Up to 1,800 of those gather at one hop.
+Each run at full size showed three or more events made of stale imports, nearly all to the probers' own AS. Up to 1,800 of those gather at one hop.
 Such a site was trusted because its hop had answered, but it had answered other paths. Now that counts only if the hop has stopped. Otherwise like routes must have gone the old way,
 and inside an AS all routes between the same two routers are like routes. The wider vote alone, without the first rule, left as many events as before. With both, none to one is left in a run.
 
@@ -81,9 +81,20 @@ One run, 61079, had 34 `unaccounted_paths`, in the accounts of two changes to on
 
 The 139,000 on 62003 were at a site that a hop's key had implied. Such a hop now needs a roll call. On 62005, the peak fell from 1,172,000 to 23,000 with the first ties and samples.
 On 62001 the link is found by another first site in each build, so its `reach_s` may be noise. It was worse in every run.
+0.4.0's 316,000 counts all that an event ever reported, so it is not the same measure.
+
+Two seeds that nothing was tuned on, with the merged build, ended at 100 s. The machine had no room for 0.4.0 on the same seeds, so they are unpaired.
+
+| Seed | Reached | Never moved | `false_events` | `false_changed` | Duplicates | What is lost |
+|---|---|---|---|---|---|---|
+| 63001 | 2 of 5 | 6,000 in all | 0 | 0 | 12 | `link` has a precision of 0.973, so it is not reached |
+| 63002 | 2 of 5 | **237,000** in all | 0 | **21** | 17 | **`peering` is swallowed**, and `depeer` has a precision of 0.79. `false_stays` is 2 |
+
+Neither loss was traced.
 
 ## What is left
 
+- **`TestAFailureThatWaitsForARepairIsShownForThePathsThatStayAway` fails on seed 1**, one of 12, and failed on none of those before these changes. The detour's event closes as `undone` while it is still in force. The cause was not traced.
 - **Sites at sprayed hops** are the largest source of wrong answers. A roll call repeats its moved samples only if the change that led to it looked like a balancer's.
   [Repeating them wherever some have stayed](one-cause/repeat-mixed-rolls.patch) took `false_changed` from 64 to 0 on 62003. It is not merged: on its first seed, `TestAShardUsesTheClassesThatAnotherHasSeen` then found its event 13 s late.
   That story's calls take four samples of a hop that has lost 30%, and it fails on 6 of 32 runs without the patch and 8 with it. More first samples may mend both.
