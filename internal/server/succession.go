@@ -9,16 +9,18 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/auth/gate"
 	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/server/succession"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const callSource link.Method[succession.Call, succession.Reply] = PeerPath + "Succession"
 
 func (s *Server) watchSuccession() *succession.Watch {
 	return &succession.Watch{
-		View: s.successionView, Now: s.replicas.mono, Log: s.cfg.Log,
+		View: s.successionView, Kept: s.probersKept, Came: s.probersCame, Now: s.replicas.mono, Log: s.cfg.Log,
 		Call: func(ctx context.Context, address string, call *succession.Call) (*succession.Reply, error) {
 			if err := s.cfg.mayServe(address); err != nil {
 				return nil, err
@@ -40,9 +42,39 @@ func (s *Server) successionView() succession.View {
 		}
 	}
 	if at, _ := s.firstCalled(status.Cluster); at != 0 {
-		v.InUse, v.For = true, s.replicas.Now().Sub(at)
+		v.InUse, v.Since, v.For = true, at, s.replicas.Now().Sub(at)
 	}
 	return v
+}
+
+// probersKept goes by the shards that are here, so that it needs no call. A count that is short favours the restored cluster.
+func (s *Server) probersKept(since route.Time) (kept int) {
+	now := max(s.replicas.Now(), route.TimeOf(s.cfg.WallClock())) // just after a start, the cluster's clock may stand where its log ends
+	for _, sh := range s.replicas.shards.All() {
+		sh.read(func() {
+			for _, vp := range sh.state.VPs() {
+				if vp.Heard > since && now.Sub(vp.Heard) < shard.UnheardAfter && vp.Stops.Away(since, now) < now.Sub(since)/2 {
+					kept++
+				}
+			}
+		})
+	}
+	return kept
+}
+
+func (s *Server) probersCame(ctx context.Context, since route.Time) (came int, err error) {
+	v := s.survey(ctx, statusWait)
+	if v.refusal != nil {
+		return 0, v.refusal
+	}
+	for _, census := range v.censuses {
+		for _, vp := range census.VPs {
+			if vp.Heard >= since {
+				came++
+			}
+		}
+	}
+	return came, nil
 }
 
 // unlessSucceeded refuses the calls that the cluster's role rules out. It always gives its status and a backup.

@@ -62,6 +62,41 @@ func TestARestoredClusterTakesNoWritesWhileItsSourceWorks(t *testing.T) {
 	awaitWrites(t, restored)
 }
 
+func TestADrillThatBeganOutOfReachDoesNotStopItsSource(t *testing.T) {
+	t.Parallel()
+	old := servertest.Start(t, 1, server.Config{Shards: 1})
+	loyal := newIdleProber(old, "vp", 1, 0)
+	loyal.callUntil(t, "a lease", func() bool { return true })
+	backup := backupOf(t, old)
+	old.Stop(0) // so that the drill finds nothing
+	drill := restoredFrom(t, backup)
+	drill.AwaitReady()
+	used := time.Now()
+	if write, sync, _ := refusals(t, drill); write != nil || sync != nil {
+		t.Fatalf("alone, the drill says %v to a write and %v to a prober", write, sync)
+	}
+	drill.Stop(0)
+	old.Run(0)
+	loyal.callUntil(t, "an answer", func() bool { return true })
+	away := time.Since(used)
+	loyal.callUntil(t, "calls for most of the drill's time", func() bool { return time.Since(used) > 2*away+2*time.Second })
+	drill.Run(0)
+	drill.AwaitReady()
+	// Until it has read its catalog it is a copy in any case, so the verdict is that of later rounds.
+	for met := time.Now(); time.Since(met) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+		if status := statusOf(t, old); strings.Contains(fmt.Sprint(status.GetProblems()), "replaced") {
+			t.Fatalf("the source says %v", status.GetProblems())
+		}
+		loyal.callUntil(t, "an answer", func() bool { return true })
+	}
+	why := "still working, at " + old.Addresses[0]
+	loyal.callUntil(t, "the drill to give way", func() bool { return strings.Contains(fmt.Sprint(statusOf(t, drill).GetProblems()), why) })
+	if write, sync, read := refusals(t, drill); !says(write, why) || !says(sync, why) || read != nil {
+		t.Errorf("the drill says %v to a write, %v to a prober and %v to a read", write, sync, read)
+	}
+	must(old.Client.SetPaused(t.Context(), &api.SetPausedRequest{}))
+}
+
 func TestSurvivorsServeNothingWhileTheClusterThatReplacedThemRuns(t *testing.T) {
 	t.Parallel()
 	old := servertest.Start(t, 1, server.Config{Shards: 1})

@@ -2,6 +2,7 @@
 //
 // The restored servers keep calling the old ones. One that has seen those work is only a copy, as in a drill, and takes no writes until it is restarted.
 // If a prober comes first, the restored cluster has replaced them. They then serve nothing for as long as it calls.
+// But if they have kept as many probers as it has had, it was a drill out of their reach, and is a copy after all.
 package succession
 
 import (
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"changewatch.dev/changewatch/internal/route"
 )
 
 const (
@@ -27,12 +30,17 @@ type Call struct {
 	Source   uint64 `cbor:"1,keyasint"`
 	From     string `cbor:"2,keyasint"`
 	Replaces bool   `cbor:"3,keyasint,omitempty"`
+	// Since is as in View. Probers is how many have come since, or zero until a Reply has made it count them.
+	Since   route.Time `cbor:"4,keyasint,omitempty"`
+	Probers int        `cbor:"5,keyasint,omitempty"`
 }
 
 // Reply is empty unless the server is of that cluster. Its members may have changed since the backup.
 type Reply struct {
 	Works   bool     `cbor:"1,keyasint,omitempty"`
 	Members []string `cbor:"2,keyasint,omitempty"`
+	// Kept is set if the server refuses to be replaced, to the number of probers that have stayed with it.
+	Kept int `cbor:"3,keyasint,omitempty"`
 }
 
 // View is what a server knows of its own cluster.
@@ -46,8 +54,9 @@ type View struct {
 	// Source is the cluster that it was restored from, or zero, and SourceMembers are that one's.
 	Source        uint64
 	SourceMembers []string
-	// InUse says that a prober has come since the restore, and For how long ago.
+	// InUse says that a prober has come since the restore, Since when, and For how long.
 	InUse bool
+	Since route.Time
 	For   time.Duration
 }
 
@@ -67,6 +76,9 @@ const (
 type Watch struct {
 	View func() View
 	Call func(ctx context.Context, address string, call *Call) (*Reply, error)
+	// Kept counts the probers that call now, and have for most of the time since some moment. Came counts those that have called at all.
+	Kept func(since route.Time) int
+	Came func(ctx context.Context, since route.Time) (int, error)
 	// Now is a monotonic clock.
 	Now func() time.Duration
 	Log *slog.Logger
@@ -79,6 +91,9 @@ type Watch struct {
 	until  time.Duration
 	// members has the old servers that the backup did not name.
 	members []string
+	// came is the last count of Came, and outnumbered says that an old server had kept as many. Only Run uses these three.
+	came        int
+	outnumbered bool
 }
 
 // Role returns the cluster's role and, unless that is Sole, what to tell an operator.
@@ -122,10 +137,18 @@ func (w *Watch) Answer(_ context.Context, call *Call) (*Reply, error) {
 	if own.Cluster != call.Source {
 		return &Reply{}, nil
 	}
-	if call.Replaces {
+	reply := &Reply{Works: own.Works, Members: own.Members}
+	if !call.Replaces {
+		return reply, nil
+	}
+	if role, _ := w.Role(); own.Works && role != Replaced {
+		reply.Kept = w.Kept(call.Since)
+	}
+	if reply.Kept < max(call.Probers, 1) {
+		reply.Kept = 0
 		w.yield(Replaced, call.From)
 	}
-	return &Reply{own.Works, own.Members}, nil
+	return reply, nil
 }
 
 // Run calls the old servers until ctx ends, or there is no more need.
@@ -147,14 +170,37 @@ func (w *Watch) Run(ctx context.Context) {
 
 // round reports whether any old server answered.
 func (w *Watch) round(ctx context.Context, own View) (answered bool) {
+	answered, kept, rival := w.callAll(ctx, own)
+	if kept > 0 {
+		counting, cancel := context.WithTimeout(ctx, callEvery)
+		defer cancel()
+		came, err := w.Came(counting, own.Since)
+		if err == nil && came > kept && came > w.came {
+			w.came = came
+			return w.round(ctx, own)
+		}
+		w.outnumbered = err == nil // with no count, it gives way until the next round
+		w.yield(Copy, rival)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.looked = true; own.InUse && w.role == Copy && kept == 0 && !w.outnumbered { // this server's catalog did not yet say so
+		w.role = Sole
+	}
+	return answered
+}
+
+// callAll calls each old server once. It returns the most probers that one has kept, and which.
+func (w *Watch) callAll(ctx context.Context, own View) (answered bool, kept int, rival string) {
 	ctx, cancel := context.WithTimeout(ctx, callEvery)
 	defer cancel()
+	call := &Call{Source: own.Source, From: own.Name, Replaces: own.InUse && !w.outnumbered, Since: own.Since, Probers: w.came}
 	w.members = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.members, own.SourceMembers))))
 	replies := make([]*Reply, len(w.members))
 	var calls sync.WaitGroup
 	for i, address := range w.members {
 		if !slices.Contains(own.Up, address) {
-			calls.Go(func() { replies[i], _ = w.Call(ctx, address, &Call{own.Source, own.Name, own.InUse}) }) // most are gone
+			calls.Go(func() { replies[i], _ = w.Call(ctx, address, call) }) // most are gone
 		}
 	}
 	calls.Wait()
@@ -165,14 +211,12 @@ func (w *Watch) round(ctx context.Context, own View) (answered bool) {
 		if answered = true; r.Works && !own.InUse {
 			w.yield(Copy, w.members[i])
 		}
+		if r.Kept > kept {
+			kept, rival = r.Kept, w.members[i]
+		}
 		w.members = append(w.members, r.Members...)
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.looked = true; own.InUse && w.role == Copy { // this server's catalog did not yet say so
-		w.role = Sole
-	}
-	return answered
+	return answered, kept, rival
 }
 
 // WhileSole runs work whenever the cluster is Sole, and ends its context when it no longer is. It returns once ctx has ended.

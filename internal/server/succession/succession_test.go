@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"changewatch.dev/changewatch/internal/route"
 )
 
 // world has servers that reach each other by name, unless it is cut.
@@ -21,6 +23,7 @@ type world struct {
 func (w *world) add(view func() View) *Watch {
 	began := time.Now()
 	s := &Watch{View: view, Now: func() time.Duration { return time.Since(began) }, Log: slog.New(slog.DiscardHandler)}
+	s.Kept = func(route.Time) int { return 0 }
 	s.Call = func(ctx context.Context, address string, call *Call) (*Reply, error) {
 		if w.calls.Add(1); w.cut.Load() || w.servers[address] == nil {
 			return nil, errors.New("no answer")
@@ -72,6 +75,37 @@ func TestOfTwoClustersThatMeetOneGivesWay(t *testing.T) {
 			w.cut.Store(true)
 			if time.Sleep(heardFor + callEvery); !slices.Equal(roles(all...), []Role{c.want[0], Sole, Sole, Sole}) { // a cut does not promote a copy
 				t.Errorf("%s: once apart, the roles are %v", name, roles(all...))
+			}
+		})
+	}
+}
+
+func TestTheClusterWithMoreProbersGoesOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		kept, came int
+		err        error
+		// then is for when the old cluster's probers have stopped calling.
+		want, then []Role
+	}{
+		"a drill with one prober":     {400, 1, nil, []Role{Copy, Sole}, []Role{Copy, Sole}},
+		"a tie":                       {1, 1, nil, []Role{Copy, Sole}, []Role{Copy, Sole}},
+		"survivors with a straggler":  {1, 399, nil, []Role{Sole, Replaced}, []Role{Sole, Replaced}},
+		"a restore that cannot count": {1, 0, errors.New("no quorum"), []Role{Copy, Sole}, []Role{Sole, Replaced}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := &world{servers: map[string]*Watch{}}
+			fresh, source := w.add(restored(true, 0)), w.add(old("a", true, "a"))
+			var kept atomic.Int64
+			kept.Store(int64(c.kept))
+			source.Kept = func(route.Time) int { return int(kept.Load()) }
+			fresh.Came = func(context.Context, route.Time) (int, error) { return c.came, c.err }
+			go fresh.Run(t.Context())
+			if synctest.Wait(); !slices.Equal(roles(fresh, source), c.want) {
+				t.Errorf("%s: after one round, the roles are %v", name, roles(fresh, source))
+			}
+			kept.Store(0)
+			if time.Sleep(time.Minute); !slices.Equal(roles(fresh, source), c.then) {
+				t.Errorf("%s: later, the roles are %v", name, roles(fresh, source))
 			}
 		})
 	}

@@ -138,3 +138,13 @@ func (s Stops) upTo(now route.Time) (gaps []Gap) {
 	}
 	return gaps
 }
+
+// Away returns for how long the prober did not call, between a time and now.
+func (s *Stops) Away(since, now route.Time) (away time.Duration) {
+	for _, g := range s.upTo(now) {
+		if g.Reason == Offline || g.Reason == BeforeHistory {
+			away += g.within(since, now).length().Sub(0)
+		}
+	}
+	return away
+}
