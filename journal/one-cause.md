@@ -61,7 +61,7 @@ The ideas that share a row were not measured apart. The last row gains nothing h
 | This | 130 | **11** | **17** | 179 | 97 | 120 | 90 | 1 | **53** |
 
 `false_undone` fell from 3 to 0, and `late_closings` from 19 to 15. `wrong_old_routes` rose from 0 to 4 in one run, `repair_events` from 0 to 1, and `wrong_places` from 2 to 3.
-One run, 61079, had 34 `unaccounted_paths`, in the accounts of two changes to one destination. Their cause was not found. Two of the worse events were the black holes that led to the last rule.
+One run, 61079, had 34 `unaccounted_paths`, in the accounts of two changes to one destination. They were [a fault of the scorer](bugs/audit-counts-late-refusal.md). Two of the worse events were the black holes that led to the last rule.
 
 ## At full size
 
