@@ -94,7 +94,6 @@ Neither loss was traced.
 
 ## What is left
 
-- **`TestAFailureThatWaitsForARepairIsShownForThePathsThatStayAway` fails on seed 1**, one of 12, and failed on none of those before these changes. The detour's event closes as `undone` while it is still in force. The cause was not traced.
 - **Sites at sprayed hops** are the largest source of wrong answers. A roll call repeats its moved samples only if the change that led to it looked like a balancer's.
   [Repeating them wherever some have stayed](one-cause/repeat-mixed-rolls.patch) took `false_changed` from 64 to 0 on 62003. It is not merged: on its first seed, `TestAShardUsesTheClassesThatAnotherHasSeen` then found its event 13 s late.
   That story's calls take four samples of a hop that has lost 30%, and it fails on 6 of 32 runs without the patch and 8 with it. More first samples may mend both.

@@ -1,6 +1,6 @@
 # One closing rule: a repair needs a reply from the lost hop
 
-**Not merged yet.** It is [a patch](one-closing-rule/rule.patch) on `0fb47e62`, with its tests and documents, and it removes two known issues. The figures below are from before the changes to [grouping](one-cause.md) and to the shares of samples, so measure it once more. On `0fb47e62` the planner's, the pool's and `eval`'s tests pass with it, but for one seed of `TestAFailureThatWaitsForARepairIsShownForThePathsThatStayAway`, which fails without it too.
+**Not merged yet.** It is [a patch](one-closing-rule/rule.patch) on `0fb47e62`, with its tests and documents, and it removes two known issues. The figures below are from before the changes to [grouping](one-cause.md) and to the shares of samples, so measure it once more. On `0fb47e62` the planner's, the pool's and `eval`'s tests pass with it, but for one seed of `TestAFailureThatWaitsForARepairIsShownForThePathsThatStayAway`, which [failed without it too](bugs/deserted-by-a-small-sample.md).
 
 **Problem.** A round that closed was taken for mended unless a rule doubted it: its host was ending, most of its paths had a home elsewhere, or most traces went round its cut. Each false all-clear needed one more rule, and two were open. An outage that paths got round by as many hops was never traced, since checks found them at a site beyond the hole. A detour whose router fell silent matched the old route.
 

@@ -1,6 +1,7 @@
 package undo
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,10 +16,10 @@ import (
 
 // deserted reports whether nine in ten of the event's paths have a home to go to. Otherwise the rest decide when it is over.
 func (e *Panel) deserted(now route.Time) bool {
-	const sample = 64
+	const least, most = 64, 4096
 	if now.Sub(e.polled) >= 2*time.Second {
-		staying := 0
-		for range sample {
+		staying, sample := 0, 0
+		for ; sample < least || sample < most && nearATenth(staying, sample); sample++ {
 			a, d := e.somePath()
 			// The way home may lead into the same cut.
 			measured, _ := a.v.Routes.Times(d)
@@ -29,6 +30,13 @@ func (e *Panel) deserted(now route.Time) bool {
 		e.polled, e.isDeserted = now, 10*staying <= sample
 	}
 	return e.isDeserted
+}
+
+// nearATenth reports whether a sample is too small to say on which side of a tenth its share lies.
+func nearATenth(hits, sample int) bool {
+	const deviations = 2.5
+	n := float64(sample)
+	return math.Abs(float64(hits)-0.1*n) < deviations*math.Sqrt(0.1*0.9*n)
 }
 
 // lookHome asks a path whether it has gone home. It reports whether the path has one, and whether it could be asked.
