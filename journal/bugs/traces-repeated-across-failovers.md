@@ -62,3 +62,19 @@ The same few destinations were asked for again with each list, 10 s apart, under
 The draft asks for those traces only once an outage has paged. Its three runs are too few to call this mended: a seed does not repeat on real servers, and half of the earlier runs had 0 too.
 An outage that has paged and wavers could still be traced every 10 s, so the 35 s are now kept, and before a second look at an open event's path too. No run showed their gain, and they can delay a closing by as much.
 The second look at a path with no event still comes 5 s after the first trace. That would count if the first was asked for too, and an election fell between them.
+
+## Six more seeds
+
+`failover.yaml` on 32 idle cores, with the product of `fffe4b74`. That has paging by the set, the divided planner and pooled classes, but neither the new grouping nor `915b7cda`, which stops a new leader from repeating an alert's second look.
+
+| Seed | `reissued_probes` | `reach_s` | `undo_s` | `false_events` | `longest_pause_s` | `longest_unplanned_s` | GiB |
+|---|---|---|---|---|---|---|---|
+| 74100 | 0 | **149** | **none** | 1 | 9.9 | 12.9 | 8.4 |
+| 74101 | 0 | 4.7 | 3.8 | 5 | 1.7 | 8.5 | 9.1 |
+| 74102 | 0 | 5.2 | 3.7 | 1 | 2.5 | 6.8 | 8.5 |
+| 74103 | 0 | 4.3 | 5.7 | 7 | 3.5 | 7.4 | 9.3 |
+| 74104 | 0 | **none** | **none** | 1 | 5.7 | 13.0 | 11.2 |
+| 74105 | 0 | 6.3 | 5.7 | 6 | 1.1 | 7.0 | 8.8 |
+
+None broke one of the five promises. The two slow runs had 94.5% and 97.6% of the paths at 120 s. The host took some CPU time from 74100, and none from 74104. The release did not run on these seeds, so they may be a regression.
+An independent check of the checker planted 15 repeats. Like the old one, it misses the same hint or alert under one leader, and the same alert 30 s or more later. So a spacing of 35 s would give 0 by construction.
