@@ -3,10 +3,16 @@
 Faults that independent models saw while testing format 3, and that have neither a fix nor a test in `knownissues`. Delete a line when it gets either.
 
 **Promises**
-- `bench` counts two requests on either side of an undo as a repeat, if a failover lies between. The lists of alerts and windows [may still repeat a trace](bugs/traces-repeated-across-failovers.md) that was stored over 2 s late.
-- `bench scenarios/failover.yaml` still has `reissued_probes` in 1 run of 3: [two requests for one path, 12 to 27 s apart](bugs/traces-repeated-across-failovers.md).
-  The true routes of five such paths had changed only once, so the second trace was probably waste.
+- `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
+- In two of those six, seeds 74100 and 74104, the core link was not reached in 120 s. Whether 0.4.0 reaches it on those seeds is not known.
+- `audit -seed 90419` at `24143a6b` failed check 5g in 192 of 26,338 cases, on 40 paths: a route that was inferred to have moved was served as current. The three that were read had been traced within 13 s. Check 4i also finds a few paths left as `budget`.
+- In one record of five servers, 39% of the checks near a failover were made again, against 26% at other times.
 - A prober that stops sending, and falls silent just before it would say so, keeps current routes for up to 10 s.
+
+**Alerts**
+- The page's report links to "Event 0" for dark minutes that have no event.
+- After a relapse, an alert was still open 120 s after the repair in 2 runs of 5. That may be the longer hold after a lull.
+- An outage on a path that went straight from a reroute into a hole named a link that does not exist (once).
 
 **Delay**
 - In four recorded runs, a slow link was guessed two links from the true one, which is more than "on or near".

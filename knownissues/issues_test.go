@@ -10,6 +10,7 @@ const (
 // issues has a row for each known issue of the manual, by the name that it has there.
 var issues = map[string]show{
 	"founder-rolled-back":        founderRolledBack,
+	"clock-wrong-after-a-stop":   goTest("internal/server/clock", "TestAClusterStartsAtTheRightTimeThoughItsServersOrItsOnlyCallerAreWrong"),
 	"other-cause-next-round":     goTest("internal/plan/pool", "TestACutBeyondALinkThatHadFailedIsAnotherEvent"),
 	"rationed-refusal-changes":   goTest("internal/plan", "TestEveryPathBehindRationedRefusalsEndsAtTheirRouter"),
 	"relapse-after-settling":     goTest("internal/plan", "TestAFailureSoonAfterTheRepairOfASettledOneIsAnEvent"),
