@@ -32,6 +32,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - On a busy host, an alert called 10 paths slower (11 ms, up from 1) on a detour that adds no delay.
 
 **Recovery**
+- A drill with production's key that starts out of its reach still replaces it when they meet, if the drill has more probers, or production had none for half of the drill. With more servers than replicas, production undercounts its probers.
 - After `accept-loss`, a vantage point that stands removed, and has over 16,384 destinations of its own, can [lack one](kept-removals.md#figures) that was later added for all.
 - A prober that had been frozen was once found dead, with no line in its log. Its exit status was not kept, and 24 more freezes did not repeat it. By reading, only a signal ends a prober without a word.
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
