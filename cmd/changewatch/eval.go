@@ -59,8 +59,8 @@ func (c *evalCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(scenarios) != 1 && c.Plot+c.Paths != "" {
-		return fmt.Errorf("--plot and --paths are for one run, and there are %d", len(scenarios))
+	if len(scenarios) != 1 && c.Plot+c.Paths+c.Progress != "" {
+		return fmt.Errorf("--plot, --paths and --progress are for one run, and there are %d", len(scenarios))
 	}
 	paths := 0
 	for _, s := range scenarios {

@@ -15,6 +15,8 @@ import (
 func (r *run) machines(span promise.Span, before []rig.Usage) score.Machines {
 	unavailable, _ := r.canaries.outages(span)
 	m := score.Machines{
+		QueryP50:           r.readers.latency.quantile(0.5, time.Millisecond),
+		AckP50:             r.record.ackLatency.quantile(0.5, time.Millisecond),
 		QueryP99:           r.readers.latency.quantile(0.99, time.Millisecond),
 		AckP99:             r.record.ackLatency.quantile(0.99, time.Millisecond),
 		LongestUnavailable: in(unavailable, time.Second),

@@ -32,6 +32,7 @@ func (s *Scorer) Explain(w io.Writer, notes Notes) {
 	for _, o := range s.occurrences {
 		fmt.Fprintf(w, "\n=== %s: %s (%s) at %v, %d paths scored, cause %s\n", o.Event.ID, o.Event.Kind, o.What, o.At, o.truth[0].total, brief(o.Cause, 8, route.Addr.String))
 		s.explainTimeline(w, o, notes)
+		s.explainProgress(w, o)
 		rounds := slices.Clone(o.rounds)
 		slices.SortStableFunc(rounds, func(a, b *round) int { return b.credit.paths - a.credit.paths })
 		for _, r := range rounds[:min(len(rounds), 2*examples)] {

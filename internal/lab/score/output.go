@@ -10,10 +10,11 @@ import (
 
 // Output is the command-line flags that say how a run's scores are shown.
 type Output struct {
-	JSON    bool   `help:"Print one JSON object instead of a table."`
-	Plot    string `placeholder:"FILE.svg" type:"path" help:"Draw paths found against time."`
-	Paths   string `placeholder:"FILE" type:"path" help:"Write every event's paths at the end, as JSON lines."`
-	Explain bool   `help:"Show on standard error how each event went, and what was missed or wrong."`
+	JSON     bool   `help:"Print one JSON object instead of a table."`
+	Plot     string `placeholder:"FILE.svg" type:"path" help:"Draw paths found against time."`
+	Paths    string `placeholder:"FILE" type:"path" help:"Write every event's paths at the end, as JSON lines."`
+	Progress string `placeholder:"FILE" type:"path" help:"Write how each vantage point fared in each event, as JSON lines."`
+	Explain  bool   `help:"Show on standard error how each event went, and what was missed or wrong."`
 }
 
 // Save writes the files and the explanation that were asked for. Call it after Finish, while the product is up.
@@ -23,6 +24,7 @@ func (o Output) Save(ctx context.Context, s *Scorer, stderr io.Writer, notes Not
 	}
 	return errors.Join(
 		writeFile(o.Plot, s.WritePlot),
+		writeFile(o.Progress, s.WriteProgress),
 		writeFile(o.Paths, func(w io.Writer) error { return s.WritePaths(ctx, w) }),
 	)
 }
