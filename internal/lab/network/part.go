@@ -55,6 +55,7 @@ func (n *Network) Part(p Part) (*Network, error) {
 		own.Affected = share(p, o.Affected)
 		part.Occurrences, v.whole[&own] = append(part.Occurrences, &own), o
 	}
+	part.revisions = sync.OnceValue(func() [][]Revision { return shareRevisions(p, n.Revisions()) })
 	for i, t := range n.background {
 		part.background[i].vps = nil
 		for _, vp := range t.vps {
@@ -70,6 +71,16 @@ func (n *Network) Part(p Part) (*Network, error) {
 func share[T any](p Part, all []T) (own []T) {
 	for vp := p.N - 1; vp < len(all); vp += p.Of {
 		own = append(own, all[vp])
+	}
+	return own
+}
+
+func shareRevisions(p Part, all [][]Revision) [][]Revision {
+	own := make([][]Revision, len(all))
+	for o, revisions := range all {
+		for _, r := range revisions {
+			own[o] = append(own[o], Revision{r.At, share(p, r.Affected)})
+		}
 	}
 	return own
 }

@@ -34,6 +34,11 @@ func TestPartsShowTheWholeNetworkBetweenThem(t *testing.T) {
 // factsOf lists all that a network says about one vantage point.
 func factsOf(n *Network, vp int) []any {
 	facts := []any{n.Stale()[vp].ToArray(), n.Background(time.Hour)[vp].ToArray()}
+	for _, revisions := range n.Revisions() {
+		for _, r := range revisions {
+			facts = append(facts, r.At, r.Affected[vp].ToArray())
+		}
+	}
 	for dest := range n.Dests {
 		imported, _ := n.Import(vp, dest, nil)
 		reply, _ := n.fabric.answer(vp, &Probe{Dest: dest, TTL: 4}, 1)
