@@ -121,6 +121,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [What a server spends as it ages](steady-cost.md)
 - [Why a busy server is slow, and the first whole 70 minutes](busy-servers.md)
 - [Full size on separate machines](scaling.md)
+- [Where the time goes, and what breaks first](where-the-time-goes.md)
 - [Sizing runs up to release 0.1.0](sizing-runs.md)
 - [A failover on servers that have no cores to spare](busy-failover.md)
 - [Sizing runs since release 0.1.0](earlier-sizing.md)
