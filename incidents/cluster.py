@@ -43,9 +43,9 @@ def crash_server() -> None:
     _run_server()
 
 
-def start_server(alerts: bool = False) -> None:
+def start_server(alerts: str = "") -> None:
     sh("changewatch", "init", "secrets")
-    Path("server.yaml").write_text(CONFIG + ALERTS * alerts)
+    Path("server.yaml").write_text(CONFIG + alerts)
     os.environ.update(CHANGEWATCH_SERVERS=f"{SERVER}:7400", CHANGEWATCH_TOKEN_FILE="secrets/admin.token")
     _run_server()
     ports = [f"{address},{a},to-{b}" for (a, b), address in ADDRESS.items() if a in network.OURS]

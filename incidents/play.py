@@ -4,6 +4,7 @@ import argparse
 import traceback
 from pathlib import Path
 
+import blind_spots
 import cluster
 import ipv6
 import network
@@ -53,10 +54,20 @@ def play(fault: Fault, times: int, crash: bool) -> int:
 def play_stages(story: stages.Story) -> int:
     network.cable()
     ipv6.cable()
-    cluster.start_server(alerts=True)
+    cluster.start_server(cluster.ALERTS)
     network.start()
     cluster.start_probers("icmp")
     return verdict(stages.play(story))
+
+
+def play_case(checks: blind_spots.Checks) -> int:
+    wrong = []
+    for right, otherwise in checks:
+        sandbox.note(f"{'ruled out' if right else 'WRONG'}: {otherwise}")
+        wrong += [otherwise] * (not right)
+    if wrong:
+        print(cluster.text("events", "--background"), cluster.text("alerts"), cluster.text("status"), *wrong, sep="\n")
+    return 1 if wrong else 0
 
 
 def verdict(wrong: list[str]) -> int:
@@ -68,14 +79,16 @@ def verdict(wrong: list[str]) -> int:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", help="a build of changewatch")
-    parser.add_argument("incident", choices=[*INCIDENTS, *stages.STORIES])
+    parser.add_argument("incident", choices=[*INCIDENTS, *stages.STORIES, *blind_spots.CASES])
     parser.add_argument("--times", type=int, default=1, help="how often the fault comes and goes")
     parser.add_argument("--crash", action="store_true", help="kill and restart the server after each fault and each repair")
     args = parser.parse_args()
-    if args.incident in stages.STORIES and (args.times != 1 or args.crash):
-        parser.error("an incident of several stages takes neither --times nor --crash")
+    if args.incident not in INCIDENTS and (args.times != 1 or args.crash):
+        parser.error(f"{args.incident} takes neither --times nor --crash")
     sandbox.enter(args.program)
     try:
+        if args.incident in blind_spots.CASES:
+            return play_case(blind_spots.CASES[args.incident]())
         if args.incident in stages.STORIES:
             return play_stages(stages.STORIES[args.incident])
         return play(INCIDENTS[args.incident], args.times, args.crash)

@@ -22,7 +22,20 @@ On FRR, the same story then made no event and no page (one run).
 `compare --shape 30 --from 71000 --runs 8` set this and [the test of loops](shared-addresses.md) against neither, over 52 occurrences. `recall_120` went from 0.850 to 0.871, `largest_120` from 0.955 to 0.947 and `late_closings` from 3 to 4, and every other count of wrong answers stayed.
 Any change of packets reshuffles a run, so that shows only that there is no large loss. They were not measured apart.
 
-**What is left.** A firewall that drops pings before the last router still reads as a black hole. A firewall behind that router which answers SYNs hides a dead host, and so does a hole in one of several branches of silent routers there.
+**After an outage or a move.** The stored route then does not say whether the last reply is the last router's, so the SYNs have to show it. Two are sent that can go just one hop further.
+If the destination answers, two more must expire at that same router, for which the prober now reads "time exceeded" of its SYNs. A branch round a hole fails one test or the other.
+A black hole short of a known router is still not asked, and an event's paths are traced against their usual routes, so only outages with no event pay the two packets at each trace.
+
+A wrong guess: that ending such a route in a gap would do, as it did for a host that had only begun to drop pings. The prober's tests passed, and on FRR the 32 paths stayed cut off and their alert open.
+A gap after a break reads as silence that goes on, and rightly so. The SYN did reach the destination, so the route now says that it did.
+
+| Option | Why not |
+|---|---|
+| Knock only when a trace gets past the stored break | A host that was itself down has its break at the last router, and nothing gets past that |
+| Send the SYNs with TTL 64, and take any arrival | With a hole in one branch just after the last reply, every trace would be another chance of a false all-clear |
+| Mark the gap as "answered by TCP" | A new stored field, which every reader of routes would have to heed |
+
+**What is left.** Behind routers that never answer, a host that comes back with no pings from an outage with no event stays dark: it looks just like a way round a hole by silent routers. A firewall that drops pings before the last router still reads as a black hole. A firewall behind that router which answers SYNs hides a dead host, and so does a hole in one of several branches of silent routers there.
 
 ## The source address
 

@@ -33,7 +33,6 @@ var issues = map[string]show{
 	"cold-start-wrong-current":   score("knownissues/cold-start.yaml", "wrong_current", 0, 318, 354, 360),
 	"faint-signs-found-in-part":  goTest("internal/plan", "TestFaintSignsAreFoundWholeOnSixtySeeds"),
 	"last-router-rations":        goTest("internal/plan", "TestALastRouterWhoseRationOneShardUsesUpIsNoEvent"),
-	"tcp-only-host-stays-dark":   goTest("internal/prober", "TestADestinationThatAnswersOnlyTCPIsNotDarkAfterAnOutageOrAMove"),
 	"rationing-host-goes-dark":   goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":       goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"over-hop-cap":               goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),

@@ -14,45 +14,68 @@ import (
 // knocks is how many SYNs each question takes.
 const knocks = 2
 
-// knockTest is what has come of that for one trace. Once the destination has answered, the question is whether it did so itself:
-// a proxy on the way answers for any address, even a SYN that cannot get beyond the last router.
+// knockTest is what has come of that for one trace. Once the destination has answered, the question is by which way:
+// a proxy answers for any address, even a SYN that cannot get beyond the last router, and a balancer may send SYNs round a hole.
 type knockTest struct {
 	pending int
-	// answered is for the latest question, and doubted says that this is the second.
-	answered, doubted bool
+	// arrived and passed say that the destination, or the trace's last router, has answered the latest question. doubted says that this is the second.
+	arrived, passed, doubted bool
 }
 
 // onlyDestinationIsSilent reports whether a trace has gone dark just after the last router that its known route has.
 func (t *tracer) onlyDestinationIsSilent() bool {
 	pos := t.hops[t.last].pos
-	return t.stop == route.Dark && t.known.Stop == route.Reached && pos > 0 && pos < len(t.known.Hops) &&
+	return t.known.Stop == route.Reached && pos > 0 && pos < len(t.known.Hops) &&
 		!slices.ContainsFunc(t.known.Hops[pos:len(t.known.Hops)-1], route.Addr.Answers)
+}
+
+// mayBeLastRouter reports whether the known route cannot say what lies beyond a trace's last reply.
+func (t *tracer) mayBeLastRouter() bool {
+	return t.last > 0 && t.last < route.MaxHops && (!t.placed(t.last) || t.known.Stop == route.Dark && t.hops[t.last].pos == len(t.known.Hops))
 }
 
 // awaitsKnock reports whether a finished trace must wait for the test, which it starts or acts on.
 func (c *Core) awaitsKnock(now lease.Mono, j *job) bool {
 	t, test := j.tracer, j.knock
-	switch {
-	case !t.onlyDestinationIsSilent() || c.cfg.Source.Flow.Protocol == packet.TCP:
+	if t.stop != route.Dark || c.cfg.Source.Flow.Protocol == packet.TCP {
 		return false
-	case test == nil:
+	}
+	sure := t.onlyDestinationIsSilent()
+	switch {
+	case !sure && !t.mayBeLastRouter():
+		return false
+	case test == nil && sure:
 		j.knock = &knockTest{}
 		c.knock(now, j, route.MaxHops)
+	case test == nil: // the SYNs must show that it is the last, by arriving with one more hop to live
+		j.knock = &knockTest{}
+		c.knock(now, j, t.last+1)
 	case test.pending > 0:
-	case test.answered && !test.doubted:
-		test.answered, test.doubted = false, true
-		c.knock(now, j, uint8(t.last))
-	case test.doubted && !test.answered:
-		t.stop = route.Gap
+	case test.arrived && !test.doubted:
+		*test = knockTest{doubted: true}
+		c.knock(now, j, t.last)
+	case test.doubted && !test.arrived && sure:
+		t.arrive(t.last + len(t.known.Hops) - t.hops[t.last].pos)
+	case test.doubted && !test.arrived && test.passed:
+		t.arrive(t.last + 1)
 	}
 	return j.knock.pending > 0
 }
 
-func (c *Core) knock(now lease.Mono, j *job, ttl uint8) {
-	test, dest := j.knock, j.order.Dest
+// arrive ends the route at its destination. A gap would not do: after an outage, that reads as silence which goes on.
+func (t *tracer) arrive(ttl int) {
+	ttl = min(ttl, route.MaxHops)
+	t.hops[ttl], t.top = hop{addr: t.dest, kind: packet.Arrived, sent: 1, replies: 1}, max(t.top, ttl)
+	t.survey()
+}
+
+func (c *Core) knock(now lease.Mono, j *job, ttl int) {
+	test, dest, router := j.knock, j.order.Dest, j.tracer.heardAt(j.tracer.last)
 	for range knocks {
-		o := testOrder(dest, ttl)
+		o := testOrder(dest, uint8(ttl))
 		o.Purpose, o.OneOff = j.order.Purpose, j.order.OneOff
-		c.aside(now, j, o, &test.pending, func(hop route.Addr) { test.answered = test.answered || hop == dest }).syn = true
+		c.aside(now, j, o, &test.pending, func(hop route.Addr) {
+			test.arrived, test.passed = test.arrived || hop == dest, test.passed || hop == router
+		}).syn = true
 	}
 }

@@ -16,13 +16,13 @@ func TestADestinationThatStillAnswersTCPIsNotDark(t *testing.T) {
 		want             route.Stop
 		asked            bool
 	}{
-		"it drops pings":              {packet.ICMP, "A B C Z", "A B C", "A B C Z", route.Gap, true},
-		"behind silent routers":       {packet.ICMP, "A B * * Z", "A B", "A B * * Z", route.Gap, true},
-		"others take its UDP replies": {packet.UDP, "A B C Z", "A B C", "A B C Z", route.Gap, true},
+		"it drops pings":              {packet.ICMP, "A B C Z", "A B C", "A B C Z", route.Reached, true},
+		"behind silent routers":       {packet.ICMP, "A B * * Z", "A B", "A B * * Z", route.Reached, true},
+		"others take its UDP replies": {packet.UDP, "A B C Z", "A B C", "A B C Z", route.Reached, true},
 		"it is dead":                  {packet.ICMP, "A B C Z", "A B C", "A B C", route.Dark, true},
 		"a proxy answers for it":      {packet.ICMP, "A B C Z", "A B C", "A Z", route.Dark, true},
 		"another branch has no hole":  {packet.ICMP, "A B C Z", "A B", "A B x Z", route.Dark, false},
-		"a detour has the hole":       {packet.ICMP, "A B C Z", "A B x", "A B y Z", route.Dark, false},
+		"a detour has the hole":       {packet.ICMP, "A B C Z", "A B x", "A B y Z", route.Dark, true},
 		"its port is filtered":        {packet.TCP, "A B C Z", "A B C", "A B C Z", route.Dark, false},
 	} {
 		for _, o := range []probe.Order{trace(path(c.known)), remap(path(c.known), len(path(c.own).Hops))} {
@@ -36,9 +36,47 @@ func TestADestinationThatStillAnswersTCPIsNotDark(t *testing.T) {
 				}
 				return packet.Reply{}
 			}
-			got := w.measure(o).Route
-			if asked := slices.ContainsFunc(w.sent, func(p sentProbe) bool { return p.Syn }); !got.Equal(stopped(c.own, c.want)) || asked != c.asked {
+			got, want := w.measure(o).Route, stopped(c.own, c.want)
+			if c.want == route.Reached {
+				want = path(c.syns)
+			}
+			if asked := slices.ContainsFunc(w.sent, func(p sentProbe) bool { return p.Syn }); !got.Equal(want) || asked != c.asked {
 				t.Errorf("%s, order of kind %d: got %v, asked by TCP: %t", name, o.Kind, got, asked)
+			}
+		}
+	}
+}
+
+func TestADestinationThatAnswersOnlyTCPIsNotDarkAfterAnOutageOrAMove(t *testing.T) {
+	for name, known := range map[string]route.Route{"an outage": stopped("A B C", route.Dark), "a move": path("A B D Z")} {
+		w := warmWorld(t)
+		w.core.cfg.Source = packet.Source{V4: route.Addr{10: 0xff, 11: 0xff, 12: 11, 15: 1}, Flow: packet.DefaultFlow(packet.ICMP)}
+		w.answer = func(p packet.Probe) packet.Reply {
+			if p.Syn {
+				return along(path("A B C Z"))(p)
+			}
+			return along(path("A B C"))(p)
+		}
+		if got := w.measure(trace(known)).Route; !got.Equal(path("A B C Z")) {
+			t.Errorf("after %s, its route is %v", name, got)
+		}
+	}
+}
+
+func TestSYNsThatArriveByAnotherWayDoNotEndAnOutage(t *testing.T) {
+	for name, syns := range map[string]string{
+		"a branch after the break": "A B C y Z", "a silent one": "A B C * Z", "a branch before it": "A B y Z", "a proxy": "A Z", "a dead host": "A B C",
+	} {
+		for _, known := range []route.Route{stopped("A B C", route.Dark), path("A B D Z")} {
+			w := warmWorld(t)
+			w.answer = func(p packet.Probe) packet.Reply {
+				if p.Syn {
+					return along(path(syns))(p)
+				}
+				return along(path("A B C"))(p)
+			}
+			if got := w.measure(trace(known)).Route; !got.Equal(stopped("A B C", route.Dark)) {
+				t.Errorf("with %s, %v becomes %v", name, known, got)
 			}
 		}
 	}

@@ -70,7 +70,7 @@ func TestRoutes(t *testing.T) {
 			}
 			t.Logf("%d probes, %v", got.probes, got.took)
 			allowed, syns := 0, len(slices.DeleteFunc(slices.Clone(w.sent), func(p sentProbe) bool { return !p.Syn }))
-			if strings.HasPrefix(c.name, "destination lost") {
+			if strings.HasPrefix(c.name, "destination lost") || c.name == "black hole on new ground" || c.name == "still dark" {
 				allowed = 2
 			}
 			if got.probes-syns > c.probes || syns != allowed {

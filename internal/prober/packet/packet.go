@@ -27,7 +27,7 @@ type Probe struct {
 	Variant uint8
 	// Ping sends an echo request in place of a UDP datagram. Only the destination's reply to it is read.
 	Ping bool
-	// Syn sends a TCP SYN in place of either. Only the destination's reply to it is read.
+	// Syn sends a TCP SYN in place of either. A refusal of it is not read.
 	Syn bool
 }
 

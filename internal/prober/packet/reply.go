@@ -37,10 +37,11 @@ func (f Flow) Parse(b []byte) (Reply, bool) {
 func (f Flow) parseError(h header, icmp []byte) (Reply, bool) {
 	fam, body := familyOf(h.dst), icmp[quoteSize:]
 	sent, ok := ParseProbe(body)
-	if !ok || sent.Flow.Protocol != f.Protocol || sent.Flow.DestPort != f.DestPort {
+	own := sent.Flow.Protocol == f.Protocol && sent.Flow.DestPort == f.DestPort
+	if syn := sent.Flow.Protocol == TCP && sent.Flow.SourcePort == f.syns().SourcePort; !ok || !own && (!syn || icmp[0] != fam.expired) {
 		return Reply{}, false
 	}
-	if sent.Source == h.dst && f.Protocol == ICMP && sent.Flow.SourcePort != f.SourcePort && !tagged(body) {
+	if own && sent.Source == h.dst && f.Protocol == ICMP && sent.Flow.SourcePort != f.SourcePort && !tagged(body) {
 		return Reply{}, false // another program's ping
 	}
 	r := Reply{ID: sent.ID, Dest: sent.Dest, From: h.src, Labels: labels(body, int(icmp[fam.lengthAt])*fam.lengthUnit)}

@@ -32,17 +32,22 @@ type choice struct {
 }
 
 // unchanged asks two of the destinations, in turn, since asking them all takes milliseconds.
-func (r *raw) unchanged(c *choice) bool {
+// The second is one that had the current source, of which a multipath route leaves only some.
+func (r *raw) unchanged(c *choice, current route.Addr) bool {
 	c.turn++
+	other := c.turn + len(c.dests)/2
+	for n := 0; n < len(c.sources) && c.sources[other%len(c.sources)] != current; n++ {
+		other++
+	}
 	same := func(i int) bool { return r.sourceTowards(c.dests[i%len(c.dests)]) == c.sources[i%len(c.dests)] }
-	return c.sources != nil && same(c.turn) && same(c.turn+len(c.dests)/2)
+	return c.sources != nil && same(c.turn) && same(other)
 }
 
 // usualSource returns the address that the host would use towards most destinations. Any one of them may be null-routed,
 // or lie behind a VPN. The current one stays if there is none, or while it has a fair share, as behind a multipath route.
 func (r *raw) usualSource(c *choice, current route.Addr) (usual route.Addr) {
 	const fairShare = 4
-	if !r.unchanged(c) {
+	if !r.unchanged(c, current) {
 		c.sources = nil
 		for _, dest := range c.dests {
 			c.sources = append(c.sources, r.sourceTowards(dest))
