@@ -394,6 +394,20 @@ components:
           title: stopped
           format: int64
           description: Those that are refused, loop or go dark now, whether or not an event has them.
+        balanced:
+          type:
+            - integer
+            - string
+          title: balanced
+          format: int64
+          description: Those that cross a balancer, as other routes show. A path's probes take one branch, so a fault on another does not show in it.
+        hidden:
+          type:
+            - integer
+            - string
+          title: hidden
+          format: int64
+          description: 'Those that cross routers which no probe shows: ones that do not answer or, by the inventory''s links, ones inside a tunnel.'
       title: Checks
       additionalProperties: false
       description: Checks says which paths were probed themselves, and which cannot show an outage. Paths that have no route now are in no count.

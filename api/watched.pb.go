@@ -227,7 +227,11 @@ type Checks struct {
 	// Those whose destinations do not answer, so that an outage beyond their last router cannot be seen.
 	Silent uint64 `protobuf:"varint,7,opt,name=silent,proto3" json:"silent,omitempty"`
 	// Those that are refused, loop or go dark now, whether or not an event has them.
-	Stopped       uint64 `protobuf:"varint,8,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped uint64 `protobuf:"varint,8,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Those that cross a balancer, as other routes show. A path's probes take one branch, so a fault on another does not show in it.
+	Balanced uint64 `protobuf:"varint,9,opt,name=balanced,proto3" json:"balanced,omitempty"`
+	// Those that cross routers which no probe shows: ones that do not answer or, by the inventory's links, ones inside a tunnel.
+	Hidden        uint64 `protobuf:"varint,10,opt,name=hidden,proto3" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +318,20 @@ func (x *Checks) GetSilent() uint64 {
 func (x *Checks) GetStopped() uint64 {
 	if x != nil {
 		return x.Stopped
+	}
+	return 0
+}
+
+func (x *Checks) GetBalanced() uint64 {
+	if x != nil {
+		return x.Balanced
+	}
+	return 0
+}
+
+func (x *Checks) GetHidden() uint64 {
+	if x != nil {
+		return x.Hidden
 	}
 	return 0
 }
@@ -427,7 +445,7 @@ const file_changewatch_v1_watched_proto_rawDesc = "" +
 	"\tmore_gaps\x18\x06 \x01(\rR\bmoreGaps\x12\x1e\n" +
 	"\bstand_in\x18\a \x01(\tH\x00R\astandIn\x88\x01\x01\x12.\n" +
 	"\x06checks\x18\b \x01(\v2\x16.changewatch.v1.ChecksR\x06checksB\v\n" +
-	"\t_stand_in\"\xe4\x01\n" +
+	"\t_stand_in\"\x98\x02\n" +
 	"\x06Checks\x12\x18\n" +
 	"\asampled\x18\x01 \x01(\x04R\asampled\x12\x16\n" +
 	"\x06during\x18\x02 \x01(\x04R\x06during\x12\x16\n" +
@@ -436,7 +454,10 @@ const file_changewatch_v1_watched_proto_rawDesc = "" +
 	"\x05never\x18\x05 \x01(\x04R\x05never\x122\n" +
 	"\x06oldest\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x06oldest\x12\x16\n" +
 	"\x06silent\x18\a \x01(\x04R\x06silent\x12\x18\n" +
-	"\astopped\x18\b \x01(\x04R\astopped\"\x88\x02\n" +
+	"\astopped\x18\b \x01(\x04R\astopped\x12\x1a\n" +
+	"\bbalanced\x18\t \x01(\x04R\bbalanced\x12\x16\n" +
+	"\x06hidden\x18\n" +
+	" \x01(\x04R\x06hidden\"\x88\x02\n" +
 	"\x03Gap\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x121\n" +

@@ -29,6 +29,11 @@ Only each path's last check is kept. So a span that ends now has exact counts, a
 Reading every path is 100 million reads, which the page would ask for every 4 s. A shard reads 4,096, and at least 64 for each vantage point. "Watched for all" needs all to have been read.
 `BenchmarkWatched` has 400 vantage points and 25,600 sampled paths. The whole answer took 112 ms of CPU, of which the checks were under 9: the rest is the record of gaps, which that fixture has never compacted.
 
+**Branches and hidden routers.** Both are read from the sampled routes when the question is put, so nothing is stored. A path is *balanced* if another of its vantage point parts from it, and meets it at one address after as many hops.
+Asking the tree for a hop with two nodes would be cheaper, but the tree lacks whatever has moved since it was frozen, which is half the paths after a balancer is switched on.
+A path is *hidden* if it has a silent hop, or if the inventory has the link into one of its hops coming from another router than the hop before. That is how MPLS without TTL propagation shows. A tunnel whose own interfaces are listed does not.
+`BenchmarkWatched` took 75 ms on three cores with both. It was not timed without them on that machine.
+
 ## Impact during an event
 
 The hop index has a path where it was last traced, and most moved paths are never traced. Predicting all of 3 million takes a minute.

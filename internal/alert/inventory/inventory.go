@@ -17,6 +17,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/ports"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
 )
 
@@ -105,6 +106,14 @@ func (d *Book) ReadInventory(ctx context.Context) (Table, route.Time, error) {
 	}
 	inv, err := d.inventory.Of(data, decodeInventory)
 	return inv, now, err
+}
+
+// PeekPorts returns this server's own copy of the inventory, which may be old. It is empty if that cannot be decoded.
+func (d *Book) PeekPorts() ports.Inventory {
+	var data []byte
+	d.Peek(func(c *catalog.State) { data = c.Setting(inventoryKey) })
+	inv, _ := d.inventory.Of(data, decodeInventory)
+	return inv.Inventory
 }
 
 // InventorySince returns the interfaces in no order with the inventory's version, or nil if that is still the one given.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"strings"
+	"time"
 
 	"changewatch.dev/changewatch/api"
 )
@@ -73,6 +74,9 @@ func checks(w io.Writer, x *api.Watched) {
 		return either(n == 0, "", either(c.GetSampled() < x.GetPaths(), "about ", "")+Number(n)+what)
 	}
 	oldest := either(c.GetOldest() == nil, "", " The oldest check is from "+When(c.GetOldest())+".")
+	if wait := x.GetUntil().AsTime().Sub(c.GetOldest().AsTime()); c.GetOldest() != nil && wait >= time.Second {
+		oldest += " By the end, that path had gone " + span(wait) + " without another."
+	}
 	if allChecked(x) {
 		fmt.Fprintf(w, "Every path was checked in that time (%s).%s\n", Number(x.GetPaths()), oldest)
 	} else if c.GetDuring() == x.GetPaths() {
@@ -87,5 +91,11 @@ func checks(w io.Writer, x *api.Watched) {
 	}
 	if n := some(c.GetSilent(), ""); n != "" {
 		fmt.Fprintf(w, "Paths whose destinations do not answer: %s. Outages of those cannot be seen. Track an address that answers.\n", n)
+	}
+	if n := some(c.GetBalanced(), ""); n != "" {
+		fmt.Fprintf(w, "Paths that take one of several equal-cost branches: %s. A fault on another branch does not show in them.\n", n)
+	}
+	if n := some(c.GetHidden(), ""); n != "" {
+		fmt.Fprintf(w, "Paths that cross silent routers or a tunnel: %s. A reroute among those routers cannot be seen.\n", n)
 	}
 }

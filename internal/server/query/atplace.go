@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/ports"
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
@@ -14,6 +15,8 @@ import (
 type Places interface {
 	// Presence returns a test of whether a cause is at a hop or, if that is empty, in an AS or at its border.
 	Presence(ctx context.Context, hop string, as route.ASN) (func(*api.Cause, ...*api.Suspect) api.Presence, error)
+	// PeekPorts returns the inventory as this server has it, without waiting.
+	PeekPorts() ports.Inventory
 }
 
 type finder func([]*event.Event, search) ([]*api.Event, error)

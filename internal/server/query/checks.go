@@ -8,7 +8,9 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/ports"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/branch"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
@@ -18,11 +20,14 @@ const checksRead, fewestChecksRead = 4096, 64
 // checks counts, in an even sample of one vantage point's paths, what api.Checks does.
 type checks struct {
 	Sampled, During, Before, After, Never, Silent, Stopped uint32
+	Balanced, Hidden                                       uint32
 	Oldest                                                 route.Time
 }
 
 // readChecks reads at most so many paths.
-func readChecks(routes *routeset.Set, table *routeset.Table, paths *roaring.Bitmap, most int, since, until route.Time) (c checks) {
+func readChecks(routes *routeset.Set, table *routeset.Table, inventory ports.Inventory, paths *roaring.Bitmap, most int, since, until route.Time) (c checks) {
+	var buf [route.MaxHops + 1]route.Addr
+	branches := branch.New(routes, nil)
 	for d := range evenly(paths, most) {
 		c.Sampled++
 		at, routed := lastCheck(routes, d)
@@ -30,8 +35,14 @@ func readChecks(routes *routeset.Set, table *routeset.Table, paths *roaring.Bitm
 			continue
 		}
 		c.count(at, since, until)
-		var buf [1]route.Addr
-		switch dest := table.Addr(d); responseOf(routes.Ending(d).Join(buf[:0], dest), dest) {
+		r, _ := routes.Route(d, buf[:0])
+		if branches.Balanced(r) {
+			c.Balanced++
+		}
+		if hidesRouters(r, inventory) {
+			c.Hidden++
+		}
+		switch responseOf(r, table.Addr(d)) {
 		case Ignores:
 			c.Silent++
 		case OutOfReach:
@@ -39,6 +50,21 @@ func readChecks(routes *routeset.Set, table *routeset.Table, paths *roaring.Bitm
 		}
 	}
 	return c
+}
+
+// hidesRouters reports whether a route has a silent hop, or one whose link comes from another router than the hop before.
+func hidesRouters(r route.Route, inventory ports.Inventory) bool {
+	for i, hop := range r.Hops {
+		if !hop.Answers() {
+			return true
+		}
+		if i > 0 && inventory.Listed(hop) && inventory.Listed(r.Hops[i-1]) {
+			if far, settled := inventory.Across(hop); settled && len(far) == 1 && inventory.Listed(far[0]) && !inventory.OneRouter(far[0], r.Hops[i-1]) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // lastCheck returns when one of the prober's own probes of a path was last answered, or zero. An import is no check.
@@ -105,5 +131,6 @@ func checksMessage(vps []watchedVP) *api.Checks {
 	out.During, out.Before = sum(func(c checks) uint32 { return c.During }), sum(func(c checks) uint32 { return c.Before })
 	out.After, out.Never = sum(func(c checks) uint32 { return c.After }), sum(func(c checks) uint32 { return c.Never })
 	out.Silent, out.Stopped = sum(func(c checks) uint32 { return c.Silent }), sum(func(c checks) uint32 { return c.Stopped })
+	out.Balanced, out.Hidden = sum(func(c checks) uint32 { return c.Balanced }), sum(func(c checks) uint32 { return c.Hidden })
 	return out
 }

@@ -61,6 +61,32 @@ func TestAnAnswerWithNoEventsCountsThePathsThatCannotShowOne(t *testing.T) {
 	})
 }
 
+func TestAnAnswerCountsThePathsWithBranchesAndHiddenRouters(t *testing.T) {
+	w := newWorld(t)
+	s, desk := query.New(w.still()), deskOf(w)
+	s.Places = desk
+	count := func(i int) string {
+		var text strings.Builder
+		list := must(s.ListEvents(t.Context(), &api.ListEventsRequest{Since: atSecond(0), Filter: &api.PathFilter{VantagePoint: "vp0", Prefix: dest(i).String()}}))
+		show.Events(&text, list)
+		return fmt.Sprint(list.Watched.Checks.Balanced, list.Watched.Checks.Hidden, strings.Contains(text.String(), "equal-cost branches"), strings.Contains(text.String(), "or a tunnel: 1"))
+	}
+	w.report(watched.Watching, 5)
+	ingress, egress := addr("192.0.2.1"), addr("192.0.2.6")
+	for i, hops := range [][]route.Addr{{gateway, bypass, route.Silent, dest(0)}, {gateway, ingress, egress, dest(1)}} {
+		w.save(0, probe.Result{Dest: dest(i), Trace: &route.Trace{Route: route.Route{Hops: hops, Stop: route.Reached}, At: w.now}})
+	}
+	want(t, "a silent router", count(0), "0 1 false true")
+	want(t, "a plain route", count(1), "0 0 false false")
+	want(t, "west or east", count(2), "1 0 true false")
+	for router, counts := range map[string]string{"pe1": "0 0 false false", "p1": "0 1 false true"} {
+		must(desk.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: []*api.Interface{
+			{Address: ingress.String(), Router: "pe1"}, {Address: egress.String(), Router: "br1", PrefixLength: 30}, {Address: "192.0.2.5", Router: router},
+		}}))
+		want(t, "a link from "+router, count(1), counts)
+	}
+}
+
 // BenchmarkWatched times what the page's list of events asks for every few seconds, at 400 vantage points.
 func BenchmarkWatched(b *testing.B) {
 	w, _ := largeEvent(b, 15_000)

@@ -12,6 +12,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/ports"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -146,6 +147,10 @@ var watchedOp = newOp("watched", func(r *read, q *watchedQuestion) (*[]watchedVP
 		return nil, err
 	}
 	var res []watchedVP
+	var inventory ports.Inventory
+	if q.Checks && r.Places != nil {
+		inventory = r.Places.PeekPorts()
+	}
 	from := r.sources(q.Filter)
 	lo, hi, err := r.vantagePoints(q.Filter.VP)
 	for index := lo; index < hi && err == nil; index++ {
@@ -155,7 +160,7 @@ var watchedOp = newOp("watched", func(r *read, q *watchedQuestion) (*[]watchedVP
 			if paths := dests.at(vp).narrow(roaring.Or(vp.Routes.Tracked(), record.Paths.TrackedAfter(q.Since))); !paths.IsEmpty() && from(vp.Name) {
 				its := watchedVP{Name: vp.Name, Paths: paths.GetCardinality(), Losses: record.Losses(q.Since, q.Until, paths, s.Excluded())}
 				if q.Checks {
-					its.Checks = readChecks(vp.Routes, s.Table(), paths, max(checksRead/(hi-lo), fewestChecksRead), q.Since, q.end())
+					its.Checks = readChecks(vp.Routes, s.Table(), inventory, paths, max(checksRead/(hi-lo), fewestChecksRead), q.Since, q.end())
 				}
 				res = append(res, its)
 			}

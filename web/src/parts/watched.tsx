@@ -1,5 +1,5 @@
 // How much of a span of time was watched. To have found nothing says nothing of the rest.
-import { count, number, percent, period, when } from "../format";
+import { count, millis, number, percent, period, span, when } from "../format";
 import { GapReason, type Gap, type Watched } from "../messages";
 
 const reasons: Record<GapReason, string> = {
@@ -34,7 +34,7 @@ function Checks({ watched: w }: { watched: Watched }) {
   const some = (n: bigint, what = "") => (n ? `${c.sampled < w.paths ? "about " : ""}${number(n)}${what}` : "");
   const parts = [`${some(c.during) || "none"} had their last check in that time`];
   parts.push(some(c.after, " after it"), some(c.before, " before it"), some(c.never, " none yet"));
-  const paths = count(Number(w.paths), "path");
+  const [paths, wait] = [count(Number(w.paths), "path"), millis(w.until) - millis(c.oldest)];
   return (
     <p class="note">
       {allChecked(w)
@@ -43,9 +43,14 @@ function Checks({ watched: w }: { watched: Watched }) {
           ? `All of a sample of ${number(c.sampled)} of its ${paths} were checked in that time.`
           : `Of ${paths}, ${parts.filter(Boolean).join(", ")}.`}
       {c.oldest && ` The oldest check is from ${when(c.oldest)} UTC.`}
+      {c.oldest && wait >= 1000 && ` By the end, that path had gone ${span(wait)} without another.`}
       {c.during < w.paths && " A change of only a few paths may have gone unseen."}
       {!!c.stopped && ` Paths that are refused, loop or go dark now: ${some(c.stopped)}.`}
       {!!c.silent && ` Paths whose destinations do not answer: ${some(c.silent)}. Outages of those ${silentNote}`}
+      {!!c.balanced &&
+        ` Paths that take one of several equal-cost branches: ${some(c.balanced)}. A fault on another branch does not show in them.`}
+      {!!c.hidden &&
+        ` Paths that cross silent routers or a tunnel: ${some(c.hidden)}. A reroute among those routers cannot be seen.`}
     </p>
   );
 }
@@ -54,13 +59,13 @@ function Checks({ watched: w }: { watched: Watched }) {
 export function Gaps({ watched: w, open }: { watched?: Watched; open?: boolean }) {
   if (!w) return null;
   if (!w.paths && !w.gaps.length) return <p class="note">No tracked path matches, so nothing could have been seen.</p>;
-  const span = `${period({ beganAt: w.since, closedAt: w.until })} UTC`;
+  const time = `${period({ beganAt: w.since, closedAt: w.until })} UTC`;
   return (
     <>
       {w.gaps.length ? (
         <details class="gaps" open={open}>
           <summary class="warn">
-            Watched for {percent(w.share, 1)} of {span}. What happened in the gaps may have gone unseen.
+            Watched for {percent(w.share, 1)} of {time}. What happened in the gaps may have gone unseen.
           </summary>
           <ul class="reasons">
             {w.gaps.map((gap) => (
@@ -70,7 +75,7 @@ export function Gaps({ watched: w, open }: { watched?: Watched; open?: boolean }
           </ul>
         </details>
       ) : (
-        <p class="note">{allChecked(w) ? `Watched for all of ${span}.` : `Probing ran without a break from ${span}.`}</p>
+        <p class="note">{allChecked(w) ? `Watched for all of ${time}.` : `Probing ran without a break from ${time}.`}</p>
       )}
       <Checks watched={w} />
     </>
