@@ -17,7 +17,7 @@ def ping_filter() -> Checks:
     """A customer begins to drop pings, and others come back from an outage doing so."""
     provider.start()
     seen = provider.coverage()
-    yield (seen.get("silent"), seen.get("balanced"), seen.get("hidden")) == ("60", None, None), f"what cannot be seen is miscounted: {seen}"
+    yield (seen["silent"], seen["balanced"], seen["hidden"]) == ("60", "0", "0"), f"what cannot be seen is miscounted: {seen}"
     others = [f"198.19.{n}.1" for n in range(20, 40)]
     dark = "ip daddr { %s }" % ", ".join([BANK, *others])
     drop("cust", PINGS, "input")

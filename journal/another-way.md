@@ -28,6 +28,8 @@ A black hole short of a known router is still not asked, and an event's paths ar
 
 A wrong guess: that ending such a route in a gap would do, as it did for a host that had only begun to drop pings. The prober's tests passed, and on FRR the 32 paths stayed cut off and their alert open.
 A gap after a break reads as silence that goes on, and rightly so. The SYN did reach the destination, so the route now says that it did.
+On FRR the paths were then back, but their event stayed open: its looks are single pings, which still drew no reply. So checks do go on asking by TCP after all, for ten minutes at a time and only at the destination's own TTL.
+That sends it fewer packets than before, when each silent check led to another trace with four SYNs.
 
 | Option | Why not |
 |---|---|

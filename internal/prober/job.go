@@ -147,7 +147,7 @@ func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 	j.first = cmp.Or(j.first, j.at)
 	f := flight{dest: j.order.Dest, sent: now, at: j.at, job: j, serial: j.serial, found: j.found, nth: j.sent}
 	f.tracked = j.order.ID != selfTest && !j.order.OneOff
-	ping := false
+	ping, syn := false, j.syn
 	switch {
 	case j.reflow != nil:
 		j.reflow.launch(&f)
@@ -155,8 +155,9 @@ func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 		ping = j.tracer.launch(&f)
 	default:
 		f.slot, j.awaiting = min(j.order.TTLs[j.sent-1], route.MaxHops), true
+		syn = syn || c.tcpOnly.reaches(now, f.dest, f.slot)
 	}
-	return packet.Probe{Dest: f.dest, TTL: f.ttl(), ID: c.flights.add(f), Variant: f.variant, Ping: ping, Syn: j.syn}
+	return packet.Probe{Dest: f.dest, TTL: f.ttl(), ID: c.flights.add(f), Variant: f.variant, Ping: ping, Syn: syn}
 }
 
 func (c *Core) stir(j *job) {

@@ -2,6 +2,7 @@ package prober
 
 import (
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/packet"
@@ -37,7 +38,7 @@ func (t *tracer) mayBeLastRouter() bool {
 // awaitsKnock reports whether a finished trace must wait for the test, which it starts or acts on.
 func (c *Core) awaitsKnock(now lease.Mono, j *job) bool {
 	t, test := j.tracer, j.knock
-	if t.stop != route.Dark || c.cfg.Source.Flow.Protocol == packet.TCP {
+	if delete(c.tcpOnly, t.dest); t.stop != route.Dark || c.cfg.Source.Flow.Protocol == packet.TCP {
 		return false
 	}
 	sure := t.onlyDestinationIsSilent()
@@ -55,18 +56,35 @@ func (c *Core) awaitsKnock(now lease.Mono, j *job) bool {
 		*test = knockTest{doubted: true}
 		c.knock(now, j, t.last)
 	case test.doubted && !test.arrived && sure:
-		t.arrive(t.last + len(t.known.Hops) - t.hops[t.last].pos)
+		c.arrive(now, t, t.last+len(t.known.Hops)-t.hops[t.last].pos)
 	case test.doubted && !test.arrived && test.passed:
-		t.arrive(t.last + 1)
+		c.arrive(now, t, t.last+1)
 	}
 	return j.knock.pending > 0
 }
 
 // arrive ends the route at its destination. A gap would not do: after an outage, that reads as silence which goes on.
-func (t *tracer) arrive(ttl int) {
+func (c *Core) arrive(now lease.Mono, t *tracer, ttl int) {
 	ttl = min(ttl, route.MaxHops)
 	t.hops[ttl], t.top = hop{addr: t.dest, kind: packet.Arrived, sent: 1, replies: 1}, max(t.top, ttl)
 	t.survey()
+	if c.tcpOnly == nil || len(c.tcpOnly) >= mostRemembered {
+		c.tcpOnly = tcpOnly{}
+	}
+	c.tcpOnly[t.dest] = aim{sighting{t.dest, now}, uint8(ttl)}
+}
+
+// tcpOnly holds the destinations that have lately answered a trace's SYNs and nothing else, with their distances.
+// Checks ask them so too. Each silent one would cost another trace, and pass for a path that is still cut off.
+type tcpOnly map[route.Addr]aim
+
+// tcpOnlyFor is how soon the usual probes are tried again.
+const tcpOnlyFor = 10 * time.Minute
+
+// reaches reports whether a Check's packet would get to such a destination.
+func (m tcpOnly) reaches(now lease.Mono, dest route.Addr, ttl uint8) bool {
+	a, known := m[dest]
+	return known && ttl >= a.ttl && now-a.at < tcpOnlyFor
 }
 
 func (c *Core) knock(now lease.Mono, j *job, ttl int) {

@@ -81,3 +81,26 @@ func TestSYNsThatArriveByAnotherWayDoNotEndAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestChecksAskByTCPForAWhileIfOnlyThatIsAnswered(t *testing.T) {
+	w := warmWorld(t)
+	w.answer = func(p packet.Probe) packet.Reply {
+		if p.Syn {
+			return along(path("A B C Z"))(p)
+		}
+		return along(path("A B C"))(p)
+	}
+	check := func(ttl uint8, syn bool, want string) {
+		t.Helper()
+		w.measure(probe.Order{Purpose: probe.Reach, TTLs: [3]uint8{ttl}})
+		if got := w.results[len(w.results)-1].Hop; got != addr(want) || w.sent[0].Syn != syn {
+			t.Errorf("TTL %d is answered by %v, and asked by TCP: %t", ttl, got, w.sent[0].Syn)
+		}
+	}
+	check(4, false, "*")
+	w.measure(trace(path("A B C Z")))
+	check(3, false, "C")
+	check(4, true, "Z")
+	w.run(tcpOnlyFor)
+	check(4, false, "*")
+}
