@@ -143,7 +143,9 @@ type GetStatusResponse struct {
 	ClusterVersion uint32 `protobuf:"varint,60,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// When the data was last written before the servers started, if every one that answers has started since.
 	// If their disks went back, what was saved after this time is lost.
-	ResumedFrom   *timestamppb.Timestamp `protobuf:"bytes,61,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
+	ResumedFrom *timestamppb.Timestamp `protobuf:"bytes,61,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
+	// Unset if no path has an interval, or the cluster is not ready.
+	Watchlist     *Reservation `protobuf:"bytes,62,opt,name=watchlist,proto3" json:"watchlist,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +316,13 @@ func (x *GetStatusResponse) GetClusterVersion() uint32 {
 func (x *GetStatusResponse) GetResumedFrom() *timestamppb.Timestamp {
 	if x != nil {
 		return x.ResumedFrom
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetWatchlist() *Reservation {
+	if x != nil {
+		return x.Watchlist
 	}
 	return nil
 }
@@ -1604,11 +1613,11 @@ var File_changewatch_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/cluster.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"R\n" +
+	"\x1cchangewatch/v1/cluster.proto\x12\x0echangewatch.v1\x1a\x1echangewatch/v1/watchlist.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"R\n" +
 	"\x03Ack\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x1a\n" +
 	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\x12\n" +
-	"\x10GetStatusRequest\"\x82\x06\n" +
+	"\x10GetStatusRequest\"\xbd\x06\n" +
 	"\x11GetStatusResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x18\n" +
@@ -1631,7 +1640,8 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x0frecheck_bound_s\x18\x11 \x01(\x01R\rrecheckBoundS\x124\n" +
 	"\x16open_background_events\x18\x19 \x01(\rR\x14openBackgroundEvents\x12'\n" +
 	"\x0fcluster_version\x18< \x01(\rR\x0eclusterVersion\x12=\n" +
-	"\fresumed_from\x18= \x01(\v2\x1a.google.protobuf.TimestampR\vresumedFrom\"\x82\x02\n" +
+	"\fresumed_from\x18= \x01(\v2\x1a.google.protobuf.TimestampR\vresumedFrom\x129\n" +
+	"\twatchlist\x18> \x01(\v2\x1b.changewatch.v1.ReservationR\twatchlist\"\x82\x02\n" +
 	"\x06Server\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12\x1c\n" +
@@ -1782,6 +1792,7 @@ var file_changewatch_v1_cluster_proto_goTypes = []any{
 	nil,                                // 28: changewatch.v1.SetPausedRequest.VantagePointLabelsEntry
 	nil,                                // 29: changewatch.v1.Destination.LabelsEntry
 	(*timestamppb.Timestamp)(nil),      // 30: google.protobuf.Timestamp
+	(*Reservation)(nil),                // 31: changewatch.v1.Reservation
 }
 var file_changewatch_v1_cluster_proto_depIdxs = []int32{
 	30, // 0: changewatch.v1.Ack.as_of:type_name -> google.protobuf.Timestamp
@@ -1789,26 +1800,27 @@ var file_changewatch_v1_cluster_proto_depIdxs = []int32{
 	3,  // 2: changewatch.v1.GetStatusResponse.servers:type_name -> changewatch.v1.Server
 	4,  // 3: changewatch.v1.GetStatusResponse.shards:type_name -> changewatch.v1.Shard
 	30, // 4: changewatch.v1.GetStatusResponse.resumed_from:type_name -> google.protobuf.Timestamp
-	30, // 5: changewatch.v1.Server.started_at:type_name -> google.protobuf.Timestamp
-	30, // 6: changewatch.v1.Shard.loss_accepted_at:type_name -> google.protobuf.Timestamp
-	24, // 7: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
-	30, // 8: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
-	30, // 9: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
-	25, // 10: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
-	26, // 11: changewatch.v1.ListVantagePointsRequest.labels:type_name -> changewatch.v1.ListVantagePointsRequest.LabelsEntry
-	30, // 12: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
-	5,  // 13: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
-	27, // 14: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
-	28, // 15: changewatch.v1.SetPausedRequest.vantage_point_labels:type_name -> changewatch.v1.SetPausedRequest.VantagePointLabelsEntry
-	29, // 16: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
-	11, // 17: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
-	30, // 18: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
-	17, // 19: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	31, // 5: changewatch.v1.GetStatusResponse.watchlist:type_name -> changewatch.v1.Reservation
+	30, // 6: changewatch.v1.Server.started_at:type_name -> google.protobuf.Timestamp
+	30, // 7: changewatch.v1.Shard.loss_accepted_at:type_name -> google.protobuf.Timestamp
+	24, // 8: changewatch.v1.VantagePoint.labels:type_name -> changewatch.v1.VantagePoint.LabelsEntry
+	30, // 9: changewatch.v1.VantagePoint.heard_at:type_name -> google.protobuf.Timestamp
+	30, // 10: changewatch.v1.VantagePoint.result_at:type_name -> google.protobuf.Timestamp
+	25, // 11: changewatch.v1.VantagePoint.probes_by_purpose:type_name -> changewatch.v1.VantagePoint.ProbesByPurposeEntry
+	26, // 12: changewatch.v1.ListVantagePointsRequest.labels:type_name -> changewatch.v1.ListVantagePointsRequest.LabelsEntry
+	30, // 13: changewatch.v1.ListVantagePointsResponse.as_of:type_name -> google.protobuf.Timestamp
+	5,  // 14: changewatch.v1.ListVantagePointsResponse.vantage_points:type_name -> changewatch.v1.VantagePoint
+	27, // 15: changewatch.v1.SetVantagePointsRequest.labels:type_name -> changewatch.v1.SetVantagePointsRequest.LabelsEntry
+	28, // 16: changewatch.v1.SetPausedRequest.vantage_point_labels:type_name -> changewatch.v1.SetPausedRequest.VantagePointLabelsEntry
+	29, // 17: changewatch.v1.Destination.labels:type_name -> changewatch.v1.Destination.LabelsEntry
+	11, // 18: changewatch.v1.UpdateDestinationsRequest.add:type_name -> changewatch.v1.Destination
+	30, // 19: changewatch.v1.ListExclusionsResponse.as_of:type_name -> google.protobuf.Timestamp
+	17, // 20: changewatch.v1.SetOriginsRequest.origins:type_name -> changewatch.v1.Origin
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_cluster_proto_init() }
@@ -1816,6 +1828,7 @@ func file_changewatch_v1_cluster_proto_init() {
 	if File_changewatch_v1_cluster_proto != nil {
 		return
 	}
+	file_changewatch_v1_watchlist_proto_init()
 	file_changewatch_v1_cluster_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1638,6 +1638,10 @@ components:
             When the data was last written before the servers started, if every one that answers has started since.
              If their disks went back, what was saved after this time is lost.
           $ref: '#/components/schemas/google.protobuf.Timestamp'
+        watchlist:
+          title: watchlist
+          description: Unset if no path has an interval, or the cluster is not ready.
+          $ref: '#/components/schemas/changewatch.v1.Reservation'
       title: GetStatusResponse
       additionalProperties: false
       description: A server answers this even without a quorum; problems then says so, and the counts leave out what it cannot read.
@@ -2536,6 +2540,27 @@ components:
           description: By name.
       title: ListVantagePointsResponse
       additionalProperties: false
+    changewatch.v1.ListWatchlistRequest:
+      type: object
+      title: ListWatchlistRequest
+      additionalProperties: false
+    changewatch.v1.ListWatchlistResponse:
+      type: object
+      properties:
+        as_of:
+          title: as_of
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        rows:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.WatchlistRow'
+          title: rows
+        reservation:
+          title: reservation
+          description: Unset if no path has an interval.
+          $ref: '#/components/schemas/changewatch.v1.Reservation'
+      title: ListWatchlistResponse
+      additionalProperties: false
     changewatch.v1.ListWindowsRequest:
       type: object
       title: ListWindowsRequest
@@ -3177,6 +3202,39 @@ components:
       title: Report
       additionalProperties: false
       description: Report is a post-mortem page that needs no other file.
+    changewatch.v1.Reservation:
+      type: object
+      properties:
+        paths:
+          type:
+            - integer
+            - string
+          title: paths
+          format: int64
+          description: The paths that have an interval, and those of them that have not been traced within it.
+        overdue:
+          type:
+            - integer
+            - string
+          title: overdue
+          format: int64
+        vantage_point:
+          type: string
+          title: vantage_point
+          description: |-
+            The vantage point of whose budget they take most, its probes a second for them, and the share that those are.
+             Over 0.3, its intervals are longer in proportion.
+        probes_per_second:
+          type: number
+          title: probes_per_second
+          format: double
+        share:
+          type: number
+          title: share
+          format: double
+      title: Reservation
+      additionalProperties: false
+      description: Reservation is what the watchlist's intervals cost, and whether they are kept.
     changewatch.v1.RevokeRequest:
       type: object
       properties:
@@ -3456,6 +3514,18 @@ components:
           title: value
       title: LabelsEntry
       additionalProperties: false
+    changewatch.v1.SetWatchlistRequest:
+      type: object
+      properties:
+        rows:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.WatchlistRow'
+          title: rows
+          description: 1,000 at most.
+      title: SetWatchlistRequest
+      additionalProperties: false
+      description: Replaces the watchlist. It is refused if the intervals would take over 30% of any vantage point's budget.
     changewatch.v1.SetWindowRequest:
       type: object
       properties:
@@ -4196,6 +4266,27 @@ components:
       title: Watched
       additionalProperties: false
       description: Watched says how much of a span of time some paths were watched for. An answer that finds nothing says nothing of the rest.
+    changewatch.v1.WatchlistRow:
+      type: object
+      properties:
+        destinations:
+          type: string
+          title: destinations
+          description: A label, such as "customer=acme", or an address or prefix.
+        interval:
+          title: interval
+          description: Each of their paths is traced within this time, whatever else goes on. It is from 10 seconds to an hour.
+          $ref: '#/components/schemas/google.protobuf.Duration'
+        paths:
+          type:
+            - integer
+            - string
+          title: paths
+          format: int64
+          description: 'The server sets this: how many paths the row is about, less those to excluded destinations.'
+      title: WatchlistRow
+      additionalProperties: false
+      description: WatchlistRow says how some destinations are probed. Of several rows about one destination, the shortest interval counts.
     changewatch.v1.Window:
       type: object
       properties:
@@ -5595,6 +5686,41 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/changewatch.v1.ListVantagePointsResponse'
+  /changewatch.v1.Changewatch/ListWatchlist:
+    post:
+      tags:
+        - Changewatch
+      summary: ListWatchlist
+      operationId: Changewatch_ListWatchlist
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/changewatch.v1.ListWatchlistRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/changewatch.v1.ListWatchlistResponse'
   /changewatch.v1.Changewatch/ListWindows:
     post:
       tags:
@@ -5896,6 +6022,41 @@ paths:
           application/json:
             schema:
               $ref: '#/components/schemas/changewatch.v1.SetVantagePointsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/changewatch.v1.Ack'
+  /changewatch.v1.Changewatch/SetWatchlist:
+    post:
+      tags:
+        - Changewatch
+      summary: SetWatchlist
+      operationId: Changewatch_SetWatchlist
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/changewatch.v1.SetWatchlistRequest'
         required: true
       responses:
         default:

@@ -88,6 +88,12 @@ const (
 	// ChangewatchListDestinationsProcedure is the fully-qualified name of the Changewatch's
 	// ListDestinations RPC.
 	ChangewatchListDestinationsProcedure = "/changewatch.v1.Changewatch/ListDestinations"
+	// ChangewatchSetWatchlistProcedure is the fully-qualified name of the Changewatch's SetWatchlist
+	// RPC.
+	ChangewatchSetWatchlistProcedure = "/changewatch.v1.Changewatch/SetWatchlist"
+	// ChangewatchListWatchlistProcedure is the fully-qualified name of the Changewatch's ListWatchlist
+	// RPC.
+	ChangewatchListWatchlistProcedure = "/changewatch.v1.Changewatch/ListWatchlist"
 	// ChangewatchListExclusionsProcedure is the fully-qualified name of the Changewatch's
 	// ListExclusions RPC.
 	ChangewatchListExclusionsProcedure = "/changewatch.v1.Changewatch/ListExclusions"
@@ -171,6 +177,8 @@ type ChangewatchClient interface {
 	UpdateDestinations(context.Context, *UpdateDestinationsRequest) (*Ack, error)
 	SyncDestinations(context.Context, *SyncDestinationsRequest) (*SyncDestinationsResponse, error)
 	ListDestinations(context.Context, *ListDestinationsRequest) (*ListDestinationsResponse, error)
+	SetWatchlist(context.Context, *SetWatchlistRequest) (*Ack, error)
+	ListWatchlist(context.Context, *ListWatchlistRequest) (*ListWatchlistResponse, error)
 	ListExclusions(context.Context, *ListExclusionsRequest) (*ListExclusionsResponse, error)
 	UpdateExclusions(context.Context, *UpdateExclusionsRequest) (*Ack, error)
 	SetOrigins(context.Context, *SetOriginsRequest) (*Ack, error)
@@ -366,6 +374,19 @@ func NewChangewatchClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		setWatchlist: connect.NewClient[SetWatchlistRequest, Ack](
+			httpClient,
+			baseURL+ChangewatchSetWatchlistProcedure,
+			connect.WithSchema(changewatchMethods.ByName("SetWatchlist")),
+			connect.WithClientOptions(opts...),
+		),
+		listWatchlist: connect.NewClient[ListWatchlistRequest, ListWatchlistResponse](
+			httpClient,
+			baseURL+ChangewatchListWatchlistProcedure,
+			connect.WithSchema(changewatchMethods.ByName("ListWatchlist")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listExclusions: connect.NewClient[ListExclusionsRequest, ListExclusionsResponse](
 			httpClient,
 			baseURL+ChangewatchListExclusionsProcedure,
@@ -538,6 +559,8 @@ type changewatchClient struct {
 	updateDestinations  *connect.Client[UpdateDestinationsRequest, Ack]
 	syncDestinations    *connect.Client[SyncDestinationsRequest, SyncDestinationsResponse]
 	listDestinations    *connect.Client[ListDestinationsRequest, ListDestinationsResponse]
+	setWatchlist        *connect.Client[SetWatchlistRequest, Ack]
+	listWatchlist       *connect.Client[ListWatchlistRequest, ListWatchlistResponse]
 	listExclusions      *connect.Client[ListExclusionsRequest, ListExclusionsResponse]
 	updateExclusions    *connect.Client[UpdateExclusionsRequest, Ack]
 	setOrigins          *connect.Client[SetOriginsRequest, Ack]
@@ -760,6 +783,24 @@ func (c *changewatchClient) SyncDestinations(ctx context.Context, req *SyncDesti
 // ListDestinations calls changewatch.v1.Changewatch.ListDestinations.
 func (c *changewatchClient) ListDestinations(ctx context.Context, req *ListDestinationsRequest) (*ListDestinationsResponse, error) {
 	response, err := c.listDestinations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetWatchlist calls changewatch.v1.Changewatch.SetWatchlist.
+func (c *changewatchClient) SetWatchlist(ctx context.Context, req *SetWatchlistRequest) (*Ack, error) {
+	response, err := c.setWatchlist.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListWatchlist calls changewatch.v1.Changewatch.ListWatchlist.
+func (c *changewatchClient) ListWatchlist(ctx context.Context, req *ListWatchlistRequest) (*ListWatchlistResponse, error) {
+	response, err := c.listWatchlist.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -989,6 +1030,8 @@ type ChangewatchHandler interface {
 	UpdateDestinations(context.Context, *UpdateDestinationsRequest) (*Ack, error)
 	SyncDestinations(context.Context, *SyncDestinationsRequest) (*SyncDestinationsResponse, error)
 	ListDestinations(context.Context, *ListDestinationsRequest) (*ListDestinationsResponse, error)
+	SetWatchlist(context.Context, *SetWatchlistRequest) (*Ack, error)
+	ListWatchlist(context.Context, *ListWatchlistRequest) (*ListWatchlistResponse, error)
 	ListExclusions(context.Context, *ListExclusionsRequest) (*ListExclusionsResponse, error)
 	UpdateExclusions(context.Context, *UpdateExclusionsRequest) (*Ack, error)
 	SetOrigins(context.Context, *SetOriginsRequest) (*Ack, error)
@@ -1177,6 +1220,19 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 		ChangewatchListDestinationsProcedure,
 		svc.ListDestinations,
 		connect.WithSchema(changewatchMethods.ByName("ListDestinations")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchSetWatchlistHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchSetWatchlistProcedure,
+		svc.SetWatchlist,
+		connect.WithSchema(changewatchMethods.ByName("SetWatchlist")),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchListWatchlistHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchListWatchlistProcedure,
+		svc.ListWatchlist,
+		connect.WithSchema(changewatchMethods.ByName("ListWatchlist")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1373,6 +1429,10 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 			changewatchSyncDestinationsHandler.ServeHTTP(w, r)
 		case ChangewatchListDestinationsProcedure:
 			changewatchListDestinationsHandler.ServeHTTP(w, r)
+		case ChangewatchSetWatchlistProcedure:
+			changewatchSetWatchlistHandler.ServeHTTP(w, r)
+		case ChangewatchListWatchlistProcedure:
+			changewatchListWatchlistHandler.ServeHTTP(w, r)
 		case ChangewatchListExclusionsProcedure:
 			changewatchListExclusionsHandler.ServeHTTP(w, r)
 		case ChangewatchUpdateExclusionsProcedure:
@@ -1520,6 +1580,14 @@ func (UnimplementedChangewatchHandler) SyncDestinations(context.Context, *SyncDe
 
 func (UnimplementedChangewatchHandler) ListDestinations(context.Context, *ListDestinationsRequest) (*ListDestinationsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.ListDestinations is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) SetWatchlist(context.Context, *SetWatchlistRequest) (*Ack, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.SetWatchlist is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) ListWatchlist(context.Context, *ListWatchlistRequest) (*ListWatchlistResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.ListWatchlist is not implemented"))
 }
 
 func (UnimplementedChangewatchHandler) ListExclusions(context.Context, *ListExclusionsRequest) (*ListExclusionsResponse, error) {

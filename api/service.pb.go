@@ -24,7 +24,7 @@ var File_changewatch_v1_service_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a changewatch/v1/destination.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/impact.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1cchangewatch/v1/quality.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/summary.proto2\xd2\x1e\n" +
+	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a changewatch/v1/destination.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/impact.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1cchangewatch/v1/quality.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/summary.proto\x1a\x1echangewatch/v1/watchlist.proto2\xff\x1f\n" +
 	"\vChangewatch\x12U\n" +
 	"\tGetStatus\x12 .changewatch.v1.GetStatusRequest\x1a!.changewatch.v1.GetStatusResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
@@ -53,7 +53,9 @@ const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\tSetPaused\x12 .changewatch.v1.SetPausedRequest\x1a\x13.changewatch.v1.Ack\x12T\n" +
 	"\x12UpdateDestinations\x12).changewatch.v1.UpdateDestinationsRequest\x1a\x13.changewatch.v1.Ack\x12e\n" +
 	"\x10SyncDestinations\x12'.changewatch.v1.SyncDestinationsRequest\x1a(.changewatch.v1.SyncDestinationsResponse\x12j\n" +
-	"\x10ListDestinations\x12'.changewatch.v1.ListDestinationsRequest\x1a(.changewatch.v1.ListDestinationsResponse\"\x03\x90\x02\x01\x12d\n" +
+	"\x10ListDestinations\x12'.changewatch.v1.ListDestinationsRequest\x1a(.changewatch.v1.ListDestinationsResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\fSetWatchlist\x12#.changewatch.v1.SetWatchlistRequest\x1a\x13.changewatch.v1.Ack\x12a\n" +
+	"\rListWatchlist\x12$.changewatch.v1.ListWatchlistRequest\x1a%.changewatch.v1.ListWatchlistResponse\"\x03\x90\x02\x01\x12d\n" +
 	"\x0eListExclusions\x12%.changewatch.v1.ListExclusionsRequest\x1a&.changewatch.v1.ListExclusionsResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\x10UpdateExclusions\x12'.changewatch.v1.UpdateExclusionsRequest\x1a\x13.changewatch.v1.Ack\x12D\n" +
 	"\n" +
@@ -104,55 +106,58 @@ var file_changewatch_v1_service_proto_goTypes = []any{
 	(*UpdateDestinationsRequest)(nil),  // 18: changewatch.v1.UpdateDestinationsRequest
 	(*SyncDestinationsRequest)(nil),    // 19: changewatch.v1.SyncDestinationsRequest
 	(*ListDestinationsRequest)(nil),    // 20: changewatch.v1.ListDestinationsRequest
-	(*ListExclusionsRequest)(nil),      // 21: changewatch.v1.ListExclusionsRequest
-	(*UpdateExclusionsRequest)(nil),    // 22: changewatch.v1.UpdateExclusionsRequest
-	(*SetOriginsRequest)(nil),          // 23: changewatch.v1.SetOriginsRequest
-	(*DescribeEventRequest)(nil),       // 24: changewatch.v1.DescribeEventRequest
-	(*ListAlertsRequest)(nil),          // 25: changewatch.v1.ListAlertsRequest
-	(*ListWindowsRequest)(nil),         // 26: changewatch.v1.ListWindowsRequest
-	(*SetWindowRequest)(nil),           // 27: changewatch.v1.SetWindowRequest
-	(*EndWindowRequest)(nil),           // 28: changewatch.v1.EndWindowRequest
-	(*ListUnreturnedRequest)(nil),      // 29: changewatch.v1.ListUnreturnedRequest
-	(*ListInventoryRequest)(nil),       // 30: changewatch.v1.ListInventoryRequest
-	(*SetInventoryRequest)(nil),        // 31: changewatch.v1.SetInventoryRequest
-	(*ListNetworksRequest)(nil),        // 32: changewatch.v1.ListNetworksRequest
-	(*SetNetworksRequest)(nil),         // 33: changewatch.v1.SetNetworksRequest
-	(*GetSummaryRequest)(nil),          // 34: changewatch.v1.GetSummaryRequest
-	(*GetQualityRequest)(nil),          // 35: changewatch.v1.GetQualityRequest
-	(*GetImpactRequest)(nil),           // 36: changewatch.v1.GetImpactRequest
-	(*AddServerRequest)(nil),           // 37: changewatch.v1.AddServerRequest
-	(*RemoveServerRequest)(nil),        // 38: changewatch.v1.RemoveServerRequest
-	(*AcceptLossRequest)(nil),          // 39: changewatch.v1.AcceptLossRequest
-	(*SetShardsRequest)(nil),           // 40: changewatch.v1.SetShardsRequest
-	(*BackupRequest)(nil),              // 41: changewatch.v1.BackupRequest
-	(*GetStatusResponse)(nil),          // 42: changewatch.v1.GetStatusResponse
-	(*ListEventsResponse)(nil),         // 43: changewatch.v1.ListEventsResponse
-	(*GetEventResponse)(nil),           // 44: changewatch.v1.GetEventResponse
-	(*WatchEventsResponse)(nil),        // 45: changewatch.v1.WatchEventsResponse
-	(*ListPathsResponse)(nil),          // 46: changewatch.v1.ListPathsResponse
-	(*CountPathsResponse)(nil),         // 47: changewatch.v1.CountPathsResponse
-	(*MembershipUpdate)(nil),           // 48: changewatch.v1.MembershipUpdate
-	(*GetRouteResponse)(nil),           // 49: changewatch.v1.GetRouteResponse
-	(*GetHistoryResponse)(nil),         // 50: changewatch.v1.GetHistoryResponse
-	(*DiffRoutesResponse)(nil),         // 51: changewatch.v1.DiffRoutesResponse
-	(*ListChangesResponse)(nil),        // 52: changewatch.v1.ListChangesResponse
-	(*ExplainPathResponse)(nil),        // 53: changewatch.v1.ExplainPathResponse
-	(*Ack)(nil),                        // 54: changewatch.v1.Ack
-	(*ImportResponse)(nil),             // 55: changewatch.v1.ImportResponse
-	(*ListVantagePointsResponse)(nil),  // 56: changewatch.v1.ListVantagePointsResponse
-	(*SyncDestinationsResponse)(nil),   // 57: changewatch.v1.SyncDestinationsResponse
-	(*ListDestinationsResponse)(nil),   // 58: changewatch.v1.ListDestinationsResponse
-	(*ListExclusionsResponse)(nil),     // 59: changewatch.v1.ListExclusionsResponse
-	(*Description)(nil),                // 60: changewatch.v1.Description
-	(*Report)(nil),                     // 61: changewatch.v1.Report
-	(*ListAlertsResponse)(nil),         // 62: changewatch.v1.ListAlertsResponse
-	(*ListWindowsResponse)(nil),        // 63: changewatch.v1.ListWindowsResponse
-	(*ListInventoryResponse)(nil),      // 64: changewatch.v1.ListInventoryResponse
-	(*ListNetworksResponse)(nil),       // 65: changewatch.v1.ListNetworksResponse
-	(*GetSummaryResponse)(nil),         // 66: changewatch.v1.GetSummaryResponse
-	(*GetQualityResponse)(nil),         // 67: changewatch.v1.GetQualityResponse
-	(*GetImpactResponse)(nil),          // 68: changewatch.v1.GetImpactResponse
-	(*BackupChunk)(nil),                // 69: changewatch.v1.BackupChunk
+	(*SetWatchlistRequest)(nil),        // 21: changewatch.v1.SetWatchlistRequest
+	(*ListWatchlistRequest)(nil),       // 22: changewatch.v1.ListWatchlistRequest
+	(*ListExclusionsRequest)(nil),      // 23: changewatch.v1.ListExclusionsRequest
+	(*UpdateExclusionsRequest)(nil),    // 24: changewatch.v1.UpdateExclusionsRequest
+	(*SetOriginsRequest)(nil),          // 25: changewatch.v1.SetOriginsRequest
+	(*DescribeEventRequest)(nil),       // 26: changewatch.v1.DescribeEventRequest
+	(*ListAlertsRequest)(nil),          // 27: changewatch.v1.ListAlertsRequest
+	(*ListWindowsRequest)(nil),         // 28: changewatch.v1.ListWindowsRequest
+	(*SetWindowRequest)(nil),           // 29: changewatch.v1.SetWindowRequest
+	(*EndWindowRequest)(nil),           // 30: changewatch.v1.EndWindowRequest
+	(*ListUnreturnedRequest)(nil),      // 31: changewatch.v1.ListUnreturnedRequest
+	(*ListInventoryRequest)(nil),       // 32: changewatch.v1.ListInventoryRequest
+	(*SetInventoryRequest)(nil),        // 33: changewatch.v1.SetInventoryRequest
+	(*ListNetworksRequest)(nil),        // 34: changewatch.v1.ListNetworksRequest
+	(*SetNetworksRequest)(nil),         // 35: changewatch.v1.SetNetworksRequest
+	(*GetSummaryRequest)(nil),          // 36: changewatch.v1.GetSummaryRequest
+	(*GetQualityRequest)(nil),          // 37: changewatch.v1.GetQualityRequest
+	(*GetImpactRequest)(nil),           // 38: changewatch.v1.GetImpactRequest
+	(*AddServerRequest)(nil),           // 39: changewatch.v1.AddServerRequest
+	(*RemoveServerRequest)(nil),        // 40: changewatch.v1.RemoveServerRequest
+	(*AcceptLossRequest)(nil),          // 41: changewatch.v1.AcceptLossRequest
+	(*SetShardsRequest)(nil),           // 42: changewatch.v1.SetShardsRequest
+	(*BackupRequest)(nil),              // 43: changewatch.v1.BackupRequest
+	(*GetStatusResponse)(nil),          // 44: changewatch.v1.GetStatusResponse
+	(*ListEventsResponse)(nil),         // 45: changewatch.v1.ListEventsResponse
+	(*GetEventResponse)(nil),           // 46: changewatch.v1.GetEventResponse
+	(*WatchEventsResponse)(nil),        // 47: changewatch.v1.WatchEventsResponse
+	(*ListPathsResponse)(nil),          // 48: changewatch.v1.ListPathsResponse
+	(*CountPathsResponse)(nil),         // 49: changewatch.v1.CountPathsResponse
+	(*MembershipUpdate)(nil),           // 50: changewatch.v1.MembershipUpdate
+	(*GetRouteResponse)(nil),           // 51: changewatch.v1.GetRouteResponse
+	(*GetHistoryResponse)(nil),         // 52: changewatch.v1.GetHistoryResponse
+	(*DiffRoutesResponse)(nil),         // 53: changewatch.v1.DiffRoutesResponse
+	(*ListChangesResponse)(nil),        // 54: changewatch.v1.ListChangesResponse
+	(*ExplainPathResponse)(nil),        // 55: changewatch.v1.ExplainPathResponse
+	(*Ack)(nil),                        // 56: changewatch.v1.Ack
+	(*ImportResponse)(nil),             // 57: changewatch.v1.ImportResponse
+	(*ListVantagePointsResponse)(nil),  // 58: changewatch.v1.ListVantagePointsResponse
+	(*SyncDestinationsResponse)(nil),   // 59: changewatch.v1.SyncDestinationsResponse
+	(*ListDestinationsResponse)(nil),   // 60: changewatch.v1.ListDestinationsResponse
+	(*ListWatchlistResponse)(nil),      // 61: changewatch.v1.ListWatchlistResponse
+	(*ListExclusionsResponse)(nil),     // 62: changewatch.v1.ListExclusionsResponse
+	(*Description)(nil),                // 63: changewatch.v1.Description
+	(*Report)(nil),                     // 64: changewatch.v1.Report
+	(*ListAlertsResponse)(nil),         // 65: changewatch.v1.ListAlertsResponse
+	(*ListWindowsResponse)(nil),        // 66: changewatch.v1.ListWindowsResponse
+	(*ListInventoryResponse)(nil),      // 67: changewatch.v1.ListInventoryResponse
+	(*ListNetworksResponse)(nil),       // 68: changewatch.v1.ListNetworksResponse
+	(*GetSummaryResponse)(nil),         // 69: changewatch.v1.GetSummaryResponse
+	(*GetQualityResponse)(nil),         // 70: changewatch.v1.GetQualityResponse
+	(*GetImpactResponse)(nil),          // 71: changewatch.v1.GetImpactResponse
+	(*BackupChunk)(nil),                // 72: changewatch.v1.BackupChunk
 }
 var file_changewatch_v1_service_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Changewatch.GetStatus:input_type -> changewatch.v1.GetStatusRequest
@@ -179,76 +184,80 @@ var file_changewatch_v1_service_proto_depIdxs = []int32{
 	18, // 21: changewatch.v1.Changewatch.UpdateDestinations:input_type -> changewatch.v1.UpdateDestinationsRequest
 	19, // 22: changewatch.v1.Changewatch.SyncDestinations:input_type -> changewatch.v1.SyncDestinationsRequest
 	20, // 23: changewatch.v1.Changewatch.ListDestinations:input_type -> changewatch.v1.ListDestinationsRequest
-	21, // 24: changewatch.v1.Changewatch.ListExclusions:input_type -> changewatch.v1.ListExclusionsRequest
-	22, // 25: changewatch.v1.Changewatch.UpdateExclusions:input_type -> changewatch.v1.UpdateExclusionsRequest
-	23, // 26: changewatch.v1.Changewatch.SetOrigins:input_type -> changewatch.v1.SetOriginsRequest
-	24, // 27: changewatch.v1.Changewatch.DescribeEvent:input_type -> changewatch.v1.DescribeEventRequest
-	24, // 28: changewatch.v1.Changewatch.GetReport:input_type -> changewatch.v1.DescribeEventRequest
-	25, // 29: changewatch.v1.Changewatch.ListAlerts:input_type -> changewatch.v1.ListAlertsRequest
-	26, // 30: changewatch.v1.Changewatch.ListWindows:input_type -> changewatch.v1.ListWindowsRequest
-	27, // 31: changewatch.v1.Changewatch.SetWindow:input_type -> changewatch.v1.SetWindowRequest
-	28, // 32: changewatch.v1.Changewatch.EndWindow:input_type -> changewatch.v1.EndWindowRequest
-	29, // 33: changewatch.v1.Changewatch.ListUnreturned:input_type -> changewatch.v1.ListUnreturnedRequest
-	30, // 34: changewatch.v1.Changewatch.ListInventory:input_type -> changewatch.v1.ListInventoryRequest
-	31, // 35: changewatch.v1.Changewatch.SetInventory:input_type -> changewatch.v1.SetInventoryRequest
-	32, // 36: changewatch.v1.Changewatch.ListNetworks:input_type -> changewatch.v1.ListNetworksRequest
-	33, // 37: changewatch.v1.Changewatch.SetNetworks:input_type -> changewatch.v1.SetNetworksRequest
-	34, // 38: changewatch.v1.Changewatch.GetSummary:input_type -> changewatch.v1.GetSummaryRequest
-	35, // 39: changewatch.v1.Changewatch.GetQuality:input_type -> changewatch.v1.GetQualityRequest
-	36, // 40: changewatch.v1.Changewatch.GetImpact:input_type -> changewatch.v1.GetImpactRequest
-	37, // 41: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
-	38, // 42: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
-	39, // 43: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
-	40, // 44: changewatch.v1.Changewatch.SetShards:input_type -> changewatch.v1.SetShardsRequest
-	41, // 45: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
-	42, // 46: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
-	43, // 47: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
-	44, // 48: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
-	45, // 49: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
-	46, // 50: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
-	46, // 51: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
-	47, // 52: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
-	48, // 53: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
-	48, // 54: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
-	49, // 55: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
-	50, // 56: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
-	51, // 57: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
-	52, // 58: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
-	53, // 59: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
-	49, // 60: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
-	54, // 61: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
-	55, // 62: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
-	56, // 63: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
-	54, // 64: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
-	54, // 65: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
-	54, // 66: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
-	54, // 67: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
-	57, // 68: changewatch.v1.Changewatch.SyncDestinations:output_type -> changewatch.v1.SyncDestinationsResponse
-	58, // 69: changewatch.v1.Changewatch.ListDestinations:output_type -> changewatch.v1.ListDestinationsResponse
-	59, // 70: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
-	54, // 71: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
-	54, // 72: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
-	60, // 73: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
-	61, // 74: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
-	62, // 75: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
-	63, // 76: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
-	54, // 77: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
-	54, // 78: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
-	46, // 79: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
-	64, // 80: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
-	54, // 81: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
-	65, // 82: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
-	54, // 83: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
-	66, // 84: changewatch.v1.Changewatch.GetSummary:output_type -> changewatch.v1.GetSummaryResponse
-	67, // 85: changewatch.v1.Changewatch.GetQuality:output_type -> changewatch.v1.GetQualityResponse
-	68, // 86: changewatch.v1.Changewatch.GetImpact:output_type -> changewatch.v1.GetImpactResponse
-	54, // 87: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
-	54, // 88: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
-	54, // 89: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
-	54, // 90: changewatch.v1.Changewatch.SetShards:output_type -> changewatch.v1.Ack
-	69, // 91: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
-	46, // [46:92] is the sub-list for method output_type
-	0,  // [0:46] is the sub-list for method input_type
+	21, // 24: changewatch.v1.Changewatch.SetWatchlist:input_type -> changewatch.v1.SetWatchlistRequest
+	22, // 25: changewatch.v1.Changewatch.ListWatchlist:input_type -> changewatch.v1.ListWatchlistRequest
+	23, // 26: changewatch.v1.Changewatch.ListExclusions:input_type -> changewatch.v1.ListExclusionsRequest
+	24, // 27: changewatch.v1.Changewatch.UpdateExclusions:input_type -> changewatch.v1.UpdateExclusionsRequest
+	25, // 28: changewatch.v1.Changewatch.SetOrigins:input_type -> changewatch.v1.SetOriginsRequest
+	26, // 29: changewatch.v1.Changewatch.DescribeEvent:input_type -> changewatch.v1.DescribeEventRequest
+	26, // 30: changewatch.v1.Changewatch.GetReport:input_type -> changewatch.v1.DescribeEventRequest
+	27, // 31: changewatch.v1.Changewatch.ListAlerts:input_type -> changewatch.v1.ListAlertsRequest
+	28, // 32: changewatch.v1.Changewatch.ListWindows:input_type -> changewatch.v1.ListWindowsRequest
+	29, // 33: changewatch.v1.Changewatch.SetWindow:input_type -> changewatch.v1.SetWindowRequest
+	30, // 34: changewatch.v1.Changewatch.EndWindow:input_type -> changewatch.v1.EndWindowRequest
+	31, // 35: changewatch.v1.Changewatch.ListUnreturned:input_type -> changewatch.v1.ListUnreturnedRequest
+	32, // 36: changewatch.v1.Changewatch.ListInventory:input_type -> changewatch.v1.ListInventoryRequest
+	33, // 37: changewatch.v1.Changewatch.SetInventory:input_type -> changewatch.v1.SetInventoryRequest
+	34, // 38: changewatch.v1.Changewatch.ListNetworks:input_type -> changewatch.v1.ListNetworksRequest
+	35, // 39: changewatch.v1.Changewatch.SetNetworks:input_type -> changewatch.v1.SetNetworksRequest
+	36, // 40: changewatch.v1.Changewatch.GetSummary:input_type -> changewatch.v1.GetSummaryRequest
+	37, // 41: changewatch.v1.Changewatch.GetQuality:input_type -> changewatch.v1.GetQualityRequest
+	38, // 42: changewatch.v1.Changewatch.GetImpact:input_type -> changewatch.v1.GetImpactRequest
+	39, // 43: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
+	40, // 44: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
+	41, // 45: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
+	42, // 46: changewatch.v1.Changewatch.SetShards:input_type -> changewatch.v1.SetShardsRequest
+	43, // 47: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
+	44, // 48: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
+	45, // 49: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
+	46, // 50: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
+	47, // 51: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
+	48, // 52: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
+	48, // 53: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
+	49, // 54: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
+	50, // 55: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
+	50, // 56: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
+	51, // 57: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
+	52, // 58: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
+	53, // 59: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
+	54, // 60: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
+	55, // 61: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
+	51, // 62: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
+	56, // 63: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
+	57, // 64: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
+	58, // 65: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
+	56, // 66: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
+	56, // 67: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
+	56, // 68: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
+	56, // 69: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
+	59, // 70: changewatch.v1.Changewatch.SyncDestinations:output_type -> changewatch.v1.SyncDestinationsResponse
+	60, // 71: changewatch.v1.Changewatch.ListDestinations:output_type -> changewatch.v1.ListDestinationsResponse
+	56, // 72: changewatch.v1.Changewatch.SetWatchlist:output_type -> changewatch.v1.Ack
+	61, // 73: changewatch.v1.Changewatch.ListWatchlist:output_type -> changewatch.v1.ListWatchlistResponse
+	62, // 74: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
+	56, // 75: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
+	56, // 76: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
+	63, // 77: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
+	64, // 78: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
+	65, // 79: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
+	66, // 80: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
+	56, // 81: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
+	56, // 82: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
+	48, // 83: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
+	67, // 84: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
+	56, // 85: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
+	68, // 86: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
+	56, // 87: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
+	69, // 88: changewatch.v1.Changewatch.GetSummary:output_type -> changewatch.v1.GetSummaryResponse
+	70, // 89: changewatch.v1.Changewatch.GetQuality:output_type -> changewatch.v1.GetQualityResponse
+	71, // 90: changewatch.v1.Changewatch.GetImpact:output_type -> changewatch.v1.GetImpactResponse
+	56, // 91: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
+	56, // 92: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
+	56, // 93: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
+	56, // 94: changewatch.v1.Changewatch.SetShards:output_type -> changewatch.v1.Ack
+	72, // 95: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
+	48, // [48:96] is the sub-list for method output_type
+	0,  // [0:48] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -268,6 +277,7 @@ func file_changewatch_v1_service_proto_init() {
 	file_changewatch_v1_quality_proto_init()
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_summary_proto_init()
+	file_changewatch_v1_watchlist_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,11 +1,13 @@
 """Faults that a customer feels, and that pings along each path's one flow can miss or mistake. README.md lists them."""
+import json
+import time
 from typing import Callable, Iterator
 
 import cluster
 import network
 import provider
 from provider import ACME, BANK, cut_off, drop, firing, mend, paths_to
-from sandbox import need, until
+from sandbox import need, sh, until
 
 Checks = Iterator[tuple[object, str]]  # whether an answer was right, and what is wrong otherwise
 
@@ -31,6 +33,51 @@ def ping_filter() -> Checks:
     yield not cluster.events("--label", "customer=acme", "--background"), "a customer who only drops pings has an event"
 
 
+def one_prefix() -> Checks:
+    """Our border null-routes the bank's one address."""
+    provider.start()
+    network.ip("br1", f"route add blackhole {BANK}/32")
+    yield until(lambda: firing("bank-cut-off"), DUE), "it did not page"
+    yield until(lambda: cut_off() == paths_to(BANK), DUE), "other paths than the bank's are cut off"
+    network.ip("br1", f"route del blackhole {BANK}/32")
+    yield until(lambda: not firing("bank-cut-off"), DUE), "the alert stays open"
+    yield cluster.ask("report", "--label", "customer=bank", "--since", "10m")["all"]["dark_minutes"] > 0, "the report has no dark minutes"
+
+
+def _import_many() -> None:
+    """Adds so many paths that a round of them takes two hours."""
+    usual, now = network.usual([0]), time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    targets = [f"198.19.{n}.{host}" for n in range(180) for host in range(2, 102)]
+    sh("changewatch", "import", "-", stdin="\n".join(json.dumps({
+        "changewatch": 1, "vantage_point": vp, "destination": target, "own_flow": True,
+        "route": {"measured_at": now, "stop": "reached", "hops": [{"address": hop} for hop in [*hops[:-1], target]]},
+    }) for (vp, _), hops in usual.items() for target in targets))
+    cluster.add_destinations(["address,customer", *(f"198.19.{n}.9,gold" for n in range(20))])
+
+
+def priority() -> Checks:
+    """Among 54,000 paths on a small budget, two customers have intervals. The server is killed, and one path moves and goes dark."""
+    provider.start()
+    _import_many()
+    sh("changewatch", "vantage-points", "set", "--budget", "54")
+    refusal = provider.watch("customer=gold,10s", header="interval")
+    yield "74.1% of its budget" in refusal and not cluster.ask("watchlist").get("rows"), f"what does not fit is taken: {refusal}"
+    need(not provider.watch("customer=gold,30s", "customer=bank,10s", header="interval"), "the watchlist was refused")
+    cluster.crash_server()
+    time.sleep(35)
+    cost = cluster.ask("status")["watchlist"]
+    yield (cost["paths"], cost["overdue"], round(cost["share"], 2)) == ("63", "0", 0.28), f"the intervals are not kept: {cost}"
+    yield provider.coverage("customer=gold", since="30s")["during"] == "60", "some of a label's paths were not checked in its interval"
+    only = f"from {network.ADDRESS['ams', 'pe1']} to {BANK}"
+    network.ip("br1", f"route add default via {network.ADDRESS['tr', 'br1']} table 7", f"rule add {only} table 7")
+    yield until(lambda: firing("bank-moved"), DUE), "one path's move did not page"
+    yield [cluster.reported(r) for r in cluster.rounds()] == [{("ams", BANK)}], "it is not one event of that path"
+    network.ip("br1", f"rule del {only} table 7")
+    yield until(lambda: not firing("bank-moved"), DUE), "its alert stays open"
+    drop("far", f"ip saddr {network.ADDRESS['fra', 'pe2']} ip daddr {BANK}")
+    yield until(lambda: firing("bank-cut-off"), DUE) and cut_off() == {("fra", BANK)}, "one dark path did not page"
+
+
 def _balance() -> None:
     """Makes p1 and p2 equal, with a hash of ports."""
     for router in "pe1", "pe2":
@@ -45,4 +92,6 @@ def ecmp() -> Checks:
     yield provider.coverage("customer=bank").get("balanced") == "3", "the bank is not told that its paths take one branch of several"
 
 
-CASES: dict[str, Callable[[], Checks]] = {"ping-filter": ping_filter, "ecmp": ecmp}
+CASES: dict[str, Callable[[], Checks]] = {
+    "ping-filter": ping_filter, "one-prefix": one_prefix, "priority": priority, "ecmp": ecmp,
+}

@@ -5,7 +5,7 @@ from typing import Callable
 import cluster
 import network
 from cluster import Json
-from sandbox import need, note, sh, spawn, until
+from sandbox import need, note, run, sh, spawn, until
 
 BANK = network.target(7)  # the bank's only address
 ACME = [network.target(n) for n in network.ANNOUNCES["cust"]]
@@ -85,5 +85,10 @@ def paths_to(*targets: str) -> set[network.Key]:
     return {(vp, target) for vp in network.VPS for target in targets}
 
 
-def coverage(*labels: str) -> Json:
-    return dict(cluster.ask("events", "--since", "10s", *(f"--label={label}" for label in labels))["watched"]["checks"])
+def coverage(*labels: str, since: str = "10s") -> Json:
+    return dict(cluster.ask("events", "--since", since, *(f"--label={label}" for label in labels))["watched"]["checks"])
+
+
+def watch(*rows: str, header: str) -> str:
+    """Loads a watchlist, and returns its refusal or warnings."""
+    return run("changewatch", "watchlist", "load", "-", stdin="\n".join([f"destinations,{header}", *rows])).stderr

@@ -70,6 +70,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Where a route ends, and when silence is the prober's own](route-ends.md)
 - [Silence that a rate limit caused](rationed-silence.md)
 - [One prober at a time, and one clock](lease-and-clock.md)
+- [The watchlist](watchlist.md)
 - [A prober that has no planner](watching-on.md)
 - [Not looking is never an all-clear](not-looking.md)
 - [A target for each prefix](targets.md)

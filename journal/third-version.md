@@ -22,6 +22,7 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | Alerts with no event, and `paths --unreachable` with no event | New keys of an alert and a posting, which 0.4.0 may drop and `State.Inherit` rebuilds | Events alone page |
 | A notice's new fields | A letter's format 5 | It is sent with the fields of 0.4.0, since a server of that release may send it again |
 | Paths that are only presumed to be back after a window | `Aftermath.presumed` | It says that every path is back |
+| The [watchlist](watchlist.md) | The setting `watchlist` | It is refused, since a leader of 0.4.0 would not keep it |
 | How long a prober had been [quiet](bugs/gap-began-at-last-call.md) | `Quiet` in `Heard` and in `Stops` | A gap begins at the last call |
 
 ## Sent at any version
@@ -36,4 +37,5 @@ Release 0.4.0 passes over each of these, and none is in a log.
 | `Source` in a backup and a genesis, and the call `Succession` | It is [neither replaced nor a copy](succession.md) |
 | The header `Changewatch-Extent` | It refuses nobody after [a rollback](founding.md#an-image-from-before-the-growth) |
 | `Resumed` and `Began` in a server's account of itself | `status` does not say from when the cluster resumed |
+| `Listed` in a sighting | One path alone makes no event |
 | `Withheld` in a prober's call, and a trail's `Last` | As before |

@@ -3,6 +3,9 @@ package web_test
 import (
 	"errors"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/server"
@@ -19,13 +22,14 @@ func TestAProvidersQuestions(t *testing.T) {
 	_, errNetworks := c.Client.SetNetworks(ctx, &api.SetNetworksRequest{Networks: []*api.Network{
 		{Asn: 64500, Relation: api.Relation_RELATION_OWN}, {Asn: 64510, Relation: api.Relation_RELATION_PEER, Name: "<b>Northwind"},
 	}})
-	if err := errors.Join(errOrigins, errNetworks); err != nil {
+	_, errWatchlist := c.Client.SetWatchlist(ctx, &api.SetWatchlistRequest{Rows: []*api.WatchlistRow{{Destinations: "203.0.113.7", Interval: durationpb.New(time.Minute)}}})
+	if err := errors.Join(errOrigins, errNetworks, errWatchlist); err != nil {
 		t.Fatal(err)
 	}
 	b := newBrowser(t, "http://"+c.Addresses[0]+"/#/impact?of=AS64510")
 	b.see("200", "No detour is known.")
 	b.visit("#/destinations?only=203.0.113.7", "203.0.113.7", "answers")
-	b.visit("#/cluster", "<b>Northwind")
+	b.visit("#/cluster", "<b>Northwind", "203.0.113.7/32", "2 paths on an interval, none overdue")
 	b.visit("#/trace?to=203.0.113.251")
 	b.await(`document.querySelector("select[name=from]")?.value === "ams"`)
 	b.click("main form button", 0)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -8,9 +9,12 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/server/config"
 	"changewatch.dev/changewatch/internal/server/listsync"
 	"changewatch.dev/changewatch/internal/server/logs"
+	"changewatch.dev/changewatch/internal/store/watchlist"
 )
 
 func init() { command("config", "Operate", "Check a configuration file.", &configCmd{}) }
@@ -67,7 +71,8 @@ func (c *checkConfigCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if server := (&serverCmd{}); len(file.Server) > 0 {
+	server := &serverCmd{}
+	if len(file.Server) > 0 {
 		if err = c.parse(server); err == nil {
 			err = server.serverConfig().Check()
 		}
@@ -89,12 +94,29 @@ func (c *checkConfigCmd) Run() error {
 			fmt.Fprintln(os.Stderr, "Warning:", warning)
 		}
 	}
+	if file.Lists.Watchlist != "" {
+		if err := checkReserved(lists, cmp.Or(server.Budget, probe.DefaultBudget)); err != nil {
+			return fmt.Errorf("%s: %w", file.Lists.Watchlist, err)
+		}
+	}
 	for _, rule := range file.Alerts.Rules {
 		if slices.ContainsFunc(lists, func(l listsync.List) bool { return l.Lacks(rule.Labels) }) {
 			fmt.Fprintf(os.Stderr, "Warning: no row of %s has the labels of alert rule %q.\n", file.Lists.Destinations, rule.Name)
 		}
 	}
 	fmt.Printf("%s is good.\n", c.File)
+	return nil
+}
+
+// checkReserved says what the watchlist costs for the listed destinations. The cluster may have others, and other budgets.
+func checkReserved(lists []listsync.List, budget int) error {
+	dests, probes := listsync.Reserved(lists)
+	share := probes / float64(budget)
+	cost := fmt.Sprintf("intervals of %s in `lists` reserve %.1f probes a second, which is %.1f%% of a budget of %d", show.Count(dests, "destination"), probes, 100*share, budget)
+	if share > watchlist.MostShare {
+		return fmt.Errorf("the %s, and only %.0f%% can be reserved", cost, 100*watchlist.MostShare)
+	}
+	fmt.Printf("The %s.\n", cost)
 	return nil
 }
 

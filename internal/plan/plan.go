@@ -30,6 +30,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/watchlist"
 )
 
 // DefaultHopCap is the rate at which Juniper's line cards send time-exceeded replies, which cannot be configured.
@@ -118,6 +119,9 @@ func (p *Planner) vantageOf(vp *shard.VantagePoint) *scene.Vantage {
 func (p *Planner) Describe(origins *asn.Table, weights *catalog.Weights) {
 	p.term.Origins, p.term.Weights = origins, weights
 }
+
+// Watch gives the planner the watchlist. It may be called with the same one again.
+func (p *Planner) Watch(list *watchlist.List) { p.term.Watchlist = list }
 
 // ShareWith says that at least so many shards have come to probe, and so share each router's cap.
 func (p *Planner) ShareWith(shards int) { p.term.Shards = max(p.term.Shards, shards) }

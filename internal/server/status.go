@@ -181,7 +181,9 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 	v.describeServers(res)
 	v.describeShards(res)
 	res.Problems = append(res.Problems, s.crowdedShard(v.censuses)...)
-	v.summarise(s.vantagePoints(v), res)
+	vps := s.vantagePoints(v)
+	v.summarise(vps, res)
+	s.describeWatchlist(ctx, vps, res)
 	return res, nil
 }
 

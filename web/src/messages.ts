@@ -9,3 +9,4 @@ export * from "../gen/changewatch/v1/impact_pb";
 export * from "../gen/changewatch/v1/destination_pb";
 export * from "../gen/changewatch/v1/summary_pb";
 export * from "../gen/changewatch/v1/quality_pb";
+export * from "../gen/changewatch/v1/watchlist_pb";

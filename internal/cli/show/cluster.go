@@ -87,6 +87,9 @@ func totals(t table, s *api.GetStatusResponse) {
 		t.row("Every path checked", "within "+seconds(s.GetRecheckBoundS())+
 			either(s.GetPaused() || s.GetVantagePointsOnline() < s.GetVantagePoints(), ", but only while its vantage point probes", ""))
 	}
+	if r := s.GetWatchlist(); r != nil {
+		t.row("Watchlist", reservation(r))
+	}
 	open := Number(s.GetOpenEvents())
 	if n := s.GetOpenBackgroundEvents(); n > 0 {
 		open += ", " + Number(n) + " of them background"

@@ -9,6 +9,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/evidence"
+	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/report"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/spend"
@@ -17,6 +18,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/watchlist"
 )
 
 // sifter is what the routine work needs of triage.
@@ -42,6 +44,9 @@ type Routine struct {
 	latest route.Route
 	// nextDeck is when another may be drawn.
 	nextDeck route.Time
+	// listed holds the watchlist's destinations, and listedPacer spaces their traces at each router.
+	listed      watchlist.Index
+	listedPacer pace.Pacer
 }
 
 // New returns one with no vantage point yet.
@@ -54,11 +59,12 @@ type Beat struct {
 	*scene.Vantage
 	p *Routine
 
-	hinted   hintQueue
-	requests requests
-	chores   chores
-	breaks   breaks
-	unheard  unheard
+	hinted    hintQueue
+	requests  requests
+	chores    chores
+	breaks    breaks
+	unheard   unheard
+	intervals intervals
 	// The shares that some kinds of work are held to.
 	forHints, forChores, forBarren spend.Share
 	// barren holds the paths that a trace has left with no route.
@@ -85,9 +91,17 @@ func (p *Routine) AddBeat(v *scene.Vantage) {
 // BeatOf returns a vantage point's.
 func (p *Routine) BeatOf(v *scene.Vantage) *Beat { return p.vantages[v.Index] }
 
-// First returns the requests, within their share.
+// First returns the watchlist's traces and the requests, each within their share.
 func (v *Beat) First(now route.Time) spend.NextTask {
-	return v.requests.share.Limit(now, spend.RequestShare, v.Budget(), func() (spend.Task, bool) { return v.nextRequest(now) })
+	v.oweTraces(now)
+	listed := v.intervals.share.Limit(now, catchUpShare, v.Budget(), v.nextListed)
+	requests := v.requests.share.Limit(now, spend.RequestShare, v.Budget(), func() (spend.Task, bool) { return v.nextRequest(now) })
+	return func() (spend.Task, bool) {
+		if t, ok := listed(); ok {
+			return t, true
+		}
+		return requests()
+	}
 }
 
 // RoutineLanes adds all the work but the watch.

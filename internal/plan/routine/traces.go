@@ -44,7 +44,9 @@ func (v *Beat) Shape(now route.Time, t spend.Task, o *probe.Order) bool {
 		v.askDetours(o, t.Dest, r)
 		o.Spare &^= o.Afresh
 	}
-	v.askWhole(now, o, t.Dest)
+	if v.askWhole(now, o, t.Dest); t.Purpose == probe.Watch {
+		v.shapeListed(now, o)
+	}
 	return true
 }
 

@@ -31,6 +31,7 @@ func (v *Beat) WatchOrders(now route.Time, room int, orders []probe.Order) []pro
 	p := v.p
 	var buf [route.MaxHops + 1]route.Addr
 	v.yieldToWatch(orders)
+	v.reserve(orders)
 	// A site with a handful of paths would otherwise probe each of them many times a second.
 	v.turn.Barren = &v.barren
 	paths := v.turn.Paths(v.Routes)

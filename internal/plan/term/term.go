@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/watchlist"
 )
 
 // Term is one leader's time in charge of a shard.
@@ -23,6 +24,7 @@ type Term struct {
 	DrawnPaths int
 	Origins    *asn.Table
 	Weights    *catalog.Weights
+	Watchlist  *watchlist.List
 	Start      route.Time
 	// Shard is its number, and shards how many share each router's cap.
 	Shard, Shards int

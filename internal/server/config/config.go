@@ -76,7 +76,7 @@ func (f *File) parse(data []byte, server, prober Flags) error {
 		return err
 	}
 	f.Lists, f.Alerts = doc.Lists, doc.Alerts
-	f.resolve(&f.Lists.Exclusions, &f.Lists.Destinations, &f.Lists.Origins, &f.Lists.Inventory, &f.Lists.Networks)
+	f.resolve(&f.Lists.Exclusions, &f.Lists.Destinations, &f.Lists.Origins, &f.Lists.Inventory, &f.Lists.Networks, &f.Lists.Watchlist)
 	for i := range f.Alerts.Receivers {
 		f.resolve(&f.Alerts.Receivers[i].SecretFile, &f.Alerts.Receivers[i].TokenFile, &f.Alerts.Receivers[i].TemplateFile)
 	}

@@ -80,6 +80,7 @@ func (l *Leader) learn(now route.Time) {
 	p.Describe(n.origins, n.weights)
 	if own, ok := p.Planner.(ownPlanner); ok {
 		own.ShareWith(n.placement.Span)
+		own.Watch(n.watchlist)
 	}
 	if n.rules.ExcludedVersion > p.excluded {
 		p.excluded = n.rules.ExcludedVersion

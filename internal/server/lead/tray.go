@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/shard"
 	"changewatch.dev/changewatch/internal/store/target"
+	"changewatch.dev/changewatch/internal/store/watchlist"
 )
 
 // tray is all that the two loops share. It is never locked while the planner runs.
@@ -36,6 +37,7 @@ type news struct {
 	rules     *catalog.Rules
 	origins   *asn.Table
 	weights   *catalog.Weights
+	watchlist *watchlist.List
 	hints     []catalog.Hint
 	edits     []*edit.Edit
 	common    []route.Addr
@@ -86,6 +88,7 @@ func (l *Leader) Brief(cat *catalog.State) {
 	}
 	first := t.news.rules == nil
 	t.news.rules, t.news.origins, t.news.weights, t.news.hints = cat.Rules(), cat.Origins(), cat.Weights(), cat.Hints()
+	t.news.watchlist = cat.Watchlist()
 	t.news.edits, t.news.common, t.news.briefed = cat.Edits(), cat.Common(), true
 	t.news.placement, t.news.forgotten = cat.Placement(), cat.ForgottenEdits()
 	t.news.removalsAfter, t.news.removals = cat.Removals()

@@ -27,6 +27,7 @@ type Files struct {
 	Origins      string `yaml:"origins"`
 	Inventory    string `yaml:"inventory"`
 	Networks     string `yaml:"networks"`
+	Watchlist    string `yaml:"watchlist"`
 }
 
 // List is one file, as it was read.
@@ -86,6 +87,10 @@ func (f Files) Read() (all []List, err error) {
 	if f.Networks != "" {
 		req, err := Networks(f.Networks)
 		note(f.Networks, List{Kind: "networks", Size: len(req.GetNetworks()), request: req}, err)
+	}
+	if f.Watchlist != "" {
+		req, err := Watchlist(f.Watchlist)
+		note(f.Watchlist, List{Kind: "watchlist", Size: len(req.GetRows()), request: req}, err)
 	}
 	return all, err
 }

@@ -87,6 +87,8 @@ func (l *List) parts(to Cluster, gone []string) (all []part) {
 		return []part{partOf(to.SetInventory, req)}
 	case *api.SetNetworksRequest:
 		return []part{partOf(to.SetNetworks, req)}
+	case *api.SetWatchlistRequest:
+		return []part{partOf(to.SetWatchlist, req)}
 	}
 	return all
 }

@@ -16,6 +16,7 @@ type Cluster interface {
 	SetOrigins(context.Context, *api.SetOriginsRequest) (*api.Ack, error)
 	SetInventory(context.Context, *api.SetInventoryRequest) (*api.Ack, error)
 	SetNetworks(context.Context, *api.SetNetworksRequest) (*api.Ack, error)
+	SetWatchlist(context.Context, *api.SetWatchlistRequest) (*api.Ack, error)
 }
 
 // Exclusions reads a file as the request that adds them.

@@ -47,7 +47,7 @@ func needOf(request any) need {
 		return need{short, shortUpTo}
 	case *api.GetHistoryRequest: // most are a few rows, whatever their limit
 		return need{short, shortUpTo / 8}
-	case *api.ListEventsRequest, *api.ListVantagePointsRequest, *api.ListAlertsRequest, *api.GetQualityRequest, *api.ListExclusionsRequest:
+	case *api.ListEventsRequest, *api.ListVantagePointsRequest, *api.ListAlertsRequest, *api.GetQualityRequest, *api.ListExclusionsRequest, *api.ListWatchlistRequest:
 		return need{short, shortUpTo}
 	case *api.GetEventRequest:
 		if r.GetTop() > usualPage {

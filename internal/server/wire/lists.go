@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/target"
@@ -28,9 +27,7 @@ func ParseDest(s string) (target.Row, error) {
 }
 
 // LabelName gives the one spelling of a column's or label's name: in lower case, with "_" between words.
-func LabelName(name string) string {
-	return strings.Join(strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return r == '-' || r == '_' || unicode.IsSpace(r) }), "_")
-}
+func LabelName(name string) string { return target.LabelName(name) }
 
 // HasLabels reports whether labels holds all the wanted ones, however their names are spelt and in any case.
 // An empty value asks for the label to be absent, and an empty name for the value under any name but that of the weight.

@@ -18,6 +18,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/kv"
 	"changewatch.dev/changewatch/internal/store/target"
+	"changewatch.dev/changewatch/internal/store/watchlist"
 )
 
 // HintLife is how long a hint is kept for shards that are between leaders.
@@ -104,6 +105,7 @@ type State struct {
 	labels            map[route.Addr]map[string]string
 	retired           map[route.Addr]route.Time
 	weights           *Weights
+	watchlist         *watchlist.List
 	targets           *target.Table
 	wanted            *target.Book
 	edits             edits
@@ -238,6 +240,9 @@ func (s *State) swap(w *Swap) bool {
 	}
 	if s.settings[w.Key] = w.New; len(w.New) == 0 {
 		delete(s.settings, w.Key)
+	}
+	if w.Key == watchlist.Setting {
+		s.readWatchlist()
 	}
 	return true
 }

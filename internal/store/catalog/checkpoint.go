@@ -102,6 +102,7 @@ func (s *State) decode(data []byte) error {
 	}
 	s.now, s.rules, s.origins = c.Now, c.Rules.indexed(), c.Origins
 	s.hints, s.hinted, s.weights = c.Hints, c.Hinted, weightsOf(s.labels)
+	s.readWatchlist()
 	s.events = event.NewBook(c.Version, c.LastID, c.Events)
 	s.archive, s.newest, s.countedAt = c.Archive, c.Newest, c.CountedAt
 	s.edits, s.restore, s.inherited = c.Edits, c.Restore, c.Inherited

@@ -31,6 +31,7 @@ func (s *State) label(changes []Labelled) {
 		}
 	}
 	s.weights = s.weights.with(changes)
+	s.relabelWatchlist(changes)
 }
 
 // unlabel takes the old labels off the destinations that an edit adds. An edit for some vantage points only says nothing

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"strings"
+	"unicode"
 
 	"github.com/gaissmai/bart"
 
@@ -15,6 +17,11 @@ import (
 
 // WeightLabel is the label that holds a destination's weight.
 const WeightLabel = "weight"
+
+// LabelName gives the one spelling of a label's name: in lower case, with "_" between words.
+func LabelName(name string) string {
+	return strings.Join(strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return r == '-' || r == '_' || unicode.IsSpace(r) }), "_")
+}
 
 // Row is a destination as an operator gave it.
 type Row struct {

@@ -7,6 +7,7 @@ import type { GetStatusResponse, Server, VantagePoint } from "../messages";
 import { Await } from "../parts/loading";
 import { Networks } from "../parts/networks";
 import { Badge, Card, Empty, Meter, Table } from "../parts/ui";
+import { Watchlist } from "../parts/watchlist";
 import { link, searchLink } from "../router";
 import { Overview } from "./events";
 
@@ -44,6 +45,7 @@ export function ClusterView({ status }: { status: Live<GetStatusResponse> }) {
       <Card title="Probers" note={<a href={link(["destinations"])}>The destinations that they track</a>}>
         <Await live={probers} show={(list) => <VantagePointTable rows={list.vantagePoints} asOf={list.asOf} />} />
       </Card>
+      <Watchlist />
       <Networks />
     </>
   );

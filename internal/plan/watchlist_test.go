@@ -1,0 +1,105 @@
+package plan_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/codec"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/watchlist"
+)
+
+// list gives some destinations an interval.
+func (w *world) list(interval time.Duration, dests ...int) {
+	var rows []watchlist.Row
+	for _, d := range dests {
+		rows = append(rows, watchlist.Row{Prefix: netip.PrefixFrom(path{dest: d}.addr().IP(), 32), Interval: interval})
+	}
+	data, _ := codec.Marshal(rows)
+	w.tell(catalog.Entry{Swap: &catalog.Swap{Key: watchlist.Setting, Old: w.catalog.Setting(watchlist.Setting), New: data}})
+}
+
+// listedTraces returns how many traces a path has had for its interval, and its longest wait for one since a time.
+func (w *world) listedTraces(p path, since time.Duration) (n int, longest time.Duration) {
+	for _, o := range w.started {
+		if o.path == p && o.Purpose == probe.Watch && o.Kind == probe.Trace && o.at >= since {
+			n, longest, since = n+1, max(longest, o.at-since), o.at
+		}
+	}
+	return n, max(longest, w.now-since)
+}
+
+func spread(n int) (dests []int) {
+	for i := range n {
+		dests = append(dests, i*3000/n+i%10)
+	}
+	return dests
+}
+
+func TestListedPathsKeepTheirIntervalThroughAnEventAndAnElection(t *testing.T) {
+	play(t, setup{}, func(w *world) {
+		const interval = 20 * second
+		dests := spread(30) // all that can be reserved
+		w.run(warmUp)
+		began := w.now
+		w.list(interval, dests...)
+		w.run(interval)
+		w.reroute(west, "w1 w2", "n1 n2")
+		w.run(7 * second)
+		w.elect()
+		w.run(2 * interval)
+		for _, vp := range w.vps {
+			for _, d := range dests {
+				if n, longest := w.listedTraces(path{vp, d}, began); longest > interval || n > 5 {
+					w.Errorf("%s to %d had %d traces, and waited %v for one", vp, d, n, longest)
+				}
+			}
+		}
+		if events := w.catalog.Events().All(); len(events) != 1 {
+			w.Errorf("there are %d events\n%s", len(events), w)
+		}
+	})
+}
+
+func TestAWatchlistThatHasCeasedToFitStretchesAllItsIntervals(t *testing.T) {
+	play(t, setup{vps: 1}, func(w *world) {
+		dests := spread(30)
+		w.list(10*second, dests...) // twice as much
+		w.run(20 * second)
+		w.run(40 * second)
+		for _, d := range dests {
+			if n, longest := w.listedTraces(path{w.vps[0], d}, 20*second); longest > 20*second || n > 3 {
+				w.Errorf("destination %d had %d traces, and waited %v for one", d, n, longest)
+			}
+		}
+	})
+}
+
+func TestOneListedPathThatMovesOrGoesDarkIsAnEvent(t *testing.T) {
+	for name, to := range map[string]string{"moves": "w1 n2", "goes dark": "w1 drop"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, setup{}, func(w *world) {
+				listed, other := path{"bos", 40}, path{"bos", 1000}
+				w.list(10*second, listed.dest)
+				w.run(warmUp + 10*second)
+				has := func(status event.Status) func() bool {
+					return func() bool {
+						all := w.catalog.Events().All()
+						return len(all) == 1 && all[0].Status == status && all[0].Example.Dest == listed.addr()
+					}
+				}
+				w.reroute(func(p path) bool { return p == other }, "x1", "m1")
+				w.request(other)
+				undo := w.reroute(func(p path) bool { return p == listed }, "w1 w2", to)
+				w.await(25*second, "its event, and no other", has(event.Open))
+				w.run(20 * second)
+				w.await(0, "it stays open", has(event.Open))
+				undo()
+				w.await(30*second, "the event is undone", has(event.Undone))
+			})
+		})
+	}
+}

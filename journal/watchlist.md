@@ -1,0 +1,45 @@
+# The watchlist
+
+## The problem
+
+A customer had weight 1,000, and it bought no more watching. With 45,000 destinations and 54 probes a second, a minute checked 157 of 2,160 heavy paths and 150 of 2,160 ordinary ones.
+One of their paths could be down for hours before its turn came. If it only moved, it then made no event, since an event needs eight paths.
+
+## Where it is set
+
+| Option | Verdict |
+|---|---|
+| A column `interval` in the list of destinations | A sync writes the label `customer` itself, so its destinations could have none. And a column `port` or `protocol` in somebody's list would change their probes at an upgrade |
+| A section of each server's configuration | Servers can disagree, and no API could set it |
+| **A table by label or prefix, in the catalog** | Chosen. It is loaded like the inventory, and follows the labels as they change |
+
+## What a check is
+
+| Option | Probes | Verdict |
+|---|---|---|
+| One probe at the route's end | 1 | It sees an outage and a longer route, and misses every other move |
+| That, and a trace every fourth time | 6 | Three times as many paths fit, but there are two promises to explain, and a mismatch needs a follow-up of its own. Not built |
+| **A trace** | 20 reserved | Chosen. It is what the customer is told, and triage takes its change like any other trace's |
+
+The price is that only 135 destinations fit on 30 s at 300 probes a second.
+
+## How it is reserved
+
+The traces are turns of the watch, which a prober serves before the rest of the watch. Every other order carries a `Yield`, which a prober has heeded since discovery needed it.
+So the prober did not change, and one of 0.4.0 keeps the intervals too. `Yield` stops at a half, of which the watch has always had a fifth: hence 30%.
+As requests they would have gone first without any of that, but requests ask the shared first hops and rationed routers too, and are logged as somebody's errand.
+
+Each vantage point goes round the paths of one interval in 85% of it. That takes a cursor for each interval, where a heap of due times would take 100 MB at the limit, and have no bound once a label outgrew the budget.
+A new leader begins at the path that has waited longest. Nothing is stored.
+
+What does not fit is refused when it is loaded. A lower budget is a brake and must always work, and a sync must not fail for a label's growth, so from then on the intervals stretch and `status` says so.
+
+## One path as an event
+
+The alternative was a new kind of alert, with its own closing, hold and failover. An event has all that already. So a confirmed change of a listed path is sighted as if a hint had led to it.
+If the roll call finds nothing wider, the site is that one path. The sighting is repeated until the change is ruled on, since the pool may have had no room for it.
+A change from an imported route is left out: one import in some hundreds is stale, and each would page.
+
+## Measured
+
+On FRR, among 54,000 paths at 54 probes a second, with 63 listed and the server killed once: none was overdue 35 s later. One path's move paged after 18 s, and one dark path after 22 s, on a 10 s interval with `wait: 5s` (one run).
