@@ -559,8 +559,10 @@ type VantagePoint struct {
 	// Splits probes by why they were sent, such as "watch" or "triage".
 	ProbesByPurpose map[string]uint64 `protobuf:"bytes,13,rep,name=probes_by_purpose,json=probesByPurpose,proto3" json:"probes_by_purpose,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Its prober's release, and the addresses that it probes from. They are empty if it has not called its shard's present leader, or is too old to say.
-	Version       string   `protobuf:"bytes,50,opt,name=version,proto3" json:"version,omitempty"`
-	Sources       []string `protobuf:"bytes,51,rep,name=sources,proto3" json:"sources,omitempty"`
+	Version string   `protobuf:"bytes,50,opt,name=version,proto3" json:"version,omitempty"`
+	Sources []string `protobuf:"bytes,51,rep,name=sources,proto3" json:"sources,omitempty"`
+	// Its prober's own protocol and port, such as "tcp port 443". It is empty as those are.
+	Packets       string `protobuf:"bytes,52,opt,name=packets,proto3" json:"packets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +700,13 @@ func (x *VantagePoint) GetSources() []string {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *VantagePoint) GetPackets() string {
+	if x != nil {
+		return x.Packets
+	}
+	return ""
 }
 
 type ListVantagePointsRequest struct {
@@ -1660,7 +1669,7 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x05paths\x18\x06 \x01(\x04R\x05paths\x12\x12\n" +
 	"\x04work\x18\a \x01(\x04R\x04work\x12\x12\n" +
 	"\x04lost\x18\x14 \x01(\bR\x04lost\x12D\n" +
-	"\x10loss_accepted_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x0elossAcceptedAt\"\xb3\x05\n" +
+	"\x10loss_accepted_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x0elossAcceptedAt\"\xcd\x05\n" +
 	"\fVantagePoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1677,7 +1686,8 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\aproblem\x18\f \x01(\tR\aproblem\x12]\n" +
 	"\x11probes_by_purpose\x18\r \x03(\v21.changewatch.v1.VantagePoint.ProbesByPurposeEntryR\x0fprobesByPurpose\x12\x18\n" +
 	"\aversion\x182 \x01(\tR\aversion\x12\x18\n" +
-	"\asources\x183 \x03(\tR\asources\x1a9\n" +
+	"\asources\x183 \x03(\tR\asources\x12\x18\n" +
+	"\apackets\x184 \x01(\tR\apackets\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +

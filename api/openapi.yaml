@@ -1540,7 +1540,11 @@ components:
         one_off:
           type: boolean
           title: one_off
-          description: 'From Trace: the path is not tracked, so this route is not stored.'
+          description: 'From Trace: the path is not tracked, or other packets were asked for, so this route is not stored.'
+        packets:
+          title: packets
+          description: 'Set if the probes are not the prober''s own: those that Trace was asked for, or else those that the watchlist gives the path now.'
+          $ref: '#/components/schemas/changewatch.v1.Packets'
         watched:
           title: watched
           description: 'For a past time: from when the route was measured until that time.'
@@ -2822,6 +2826,24 @@ components:
           title: asn
       title: Origin
       additionalProperties: false
+    changewatch.v1.Packets:
+      type: object
+      properties:
+        protocol:
+          type: string
+          title: protocol
+          description: '"icmp", "udp" or "tcp". It is "icmp" if only a size is given.'
+        port:
+          type: integer
+          title: port
+          description: 33435 for UDP and 443 for TCP, if it is zero.
+        size:
+          type: integer
+          title: size
+          description: That of the whole IP packet, from 64 to 1,500 bytes, which is then not fragmented. TCP takes none.
+      title: Packets
+      additionalProperties: false
+      description: Packets says what probes look like, in place of each prober's own.
     changewatch.v1.Path:
       type: object
       properties:
@@ -3984,6 +4006,10 @@ components:
         destination:
           type: string
           title: destination
+        packets:
+          title: packets
+          description: In place of the path's own. The route is then not stored.
+          $ref: '#/components/schemas/changewatch.v1.Packets'
       title: TraceRequest
       additionalProperties: false
     changewatch.v1.TrackedDestination:
@@ -4155,6 +4181,10 @@ components:
           items:
             type: string
           title: sources
+        packets:
+          type: string
+          title: packets
+          description: Its prober's own protocol and port, such as "tcp port 443". It is empty as those are.
       title: VantagePoint
       additionalProperties: false
     changewatch.v1.VantagePoint.LabelsEntry:
@@ -4275,8 +4305,11 @@ components:
           description: A label, such as "customer=acme", or an address or prefix.
         interval:
           title: interval
-          description: Each of their paths is traced within this time, whatever else goes on. It is from 10 seconds to an hour.
+          description: Each of their paths is traced within this time, whatever else goes on. It is from 10 seconds to an hour. A row needs this, packets or both.
           $ref: '#/components/schemas/google.protobuf.Duration'
+        packets:
+          title: packets
+          $ref: '#/components/schemas/changewatch.v1.Packets'
         paths:
           type:
             - integer
@@ -4286,7 +4319,7 @@ components:
           description: 'The server sets this: how many paths the row is about, less those to excluded destinations.'
       title: WatchlistRow
       additionalProperties: false
-      description: WatchlistRow says how some destinations are probed. Of several rows about one destination, the shortest interval counts.
+      description: WatchlistRow says how some destinations are probed. Of several rows about one destination, the shortest interval counts, and the first packets.
     changewatch.v1.Window:
       type: object
       properties:

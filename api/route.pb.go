@@ -745,8 +745,10 @@ type GetRouteResponse struct {
 	EventIds            []uint64               `protobuf:"varint,9,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	Imported            bool                   `protobuf:"varint,10,opt,name=imported,proto3" json:"imported,omitempty"`
 	VantagePointHeardAt *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=vantage_point_heard_at,json=vantagePointHeardAt,proto3" json:"vantage_point_heard_at,omitempty"`
-	// From Trace: the path is not tracked, so this route is not stored.
+	// From Trace: the path is not tracked, or other packets were asked for, so this route is not stored.
 	OneOff bool `protobuf:"varint,40,opt,name=one_off,json=oneOff,proto3" json:"one_off,omitempty"`
+	// Set if the probes are not the prober's own: those that Trace was asked for, or else those that the watchlist gives the path now.
+	Packets *Packets `protobuf:"bytes,41,opt,name=packets,proto3" json:"packets,omitempty"`
 	// For a past time: from when the route was measured until that time.
 	Watched       *Watched `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -865,6 +867,13 @@ func (x *GetRouteResponse) GetOneOff() bool {
 		return x.OneOff
 	}
 	return false
+}
+
+func (x *GetRouteResponse) GetPackets() *Packets {
+	if x != nil {
+		return x.Packets
+	}
+	return nil
 }
 
 func (x *GetRouteResponse) GetWatched() *Watched {
@@ -1794,9 +1803,11 @@ func (x *ImportResponse) GetSkipped() map[string]uint32 {
 }
 
 type TraceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VantagePoint  string                 `protobuf:"bytes,1,opt,name=vantage_point,json=vantagePoint,proto3" json:"vantage_point,omitempty"`
-	Destination   string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	VantagePoint string                 `protobuf:"bytes,1,opt,name=vantage_point,json=vantagePoint,proto3" json:"vantage_point,omitempty"`
+	Destination  string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	// In place of the path's own. The route is then not stored.
+	Packets       *Packets `protobuf:"bytes,3,opt,name=packets,proto3" json:"packets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1845,11 +1856,18 @@ func (x *TraceRequest) GetDestination() string {
 	return ""
 }
 
+func (x *TraceRequest) GetPackets() *Packets {
+	if x != nil {
+		return x.Packets
+	}
+	return nil
+}
+
 var File_changewatch_v1_route_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/route.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x91\x03\n" +
+	"\x1achangewatch/v1/route.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/watched.proto\x1a\x1echangewatch/v1/watchlist.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x91\x03\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04hops\x18\x01 \x03(\tR\x04hops\x12(\n" +
 	"\x04stop\x18\x02 \x01(\x0e2\x14.changewatch.v1.StopR\x04stop\x12\x1b\n" +
@@ -1888,7 +1906,7 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x0fGetRouteRequest\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12*\n" +
-	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xd0\x04\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\x83\x05\n" +
 	"\x10GetRouteResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12#\n" +
 	"\rvantage_point\x18\x02 \x01(\tR\fvantagePoint\x12 \n" +
@@ -1904,6 +1922,7 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	" \x01(\bR\bimported\x12O\n" +
 	"\x16vantage_point_heard_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x13vantagePointHeardAt\x12\x17\n" +
 	"\aone_off\x18( \x01(\bR\x06oneOff\x121\n" +
+	"\apackets\x18) \x01(\v2\x17.changewatch.v1.PacketsR\apackets\x121\n" +
 	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xe0\x03\n" +
 	"\x06Change\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
@@ -1993,10 +2012,11 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\askipped\x18\x03 \x03(\v2+.changewatch.v1.ImportResponse.SkippedEntryR\askipped\x1a:\n" +
 	"\fSkippedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"U\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x88\x01\n" +
 	"\fTraceRequest\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
-	"\vdestination\x18\x02 \x01(\tR\vdestination*\x83\x01\n" +
+	"\vdestination\x18\x02 \x01(\tR\vdestination\x121\n" +
+	"\apackets\x18\x03 \x01(\v2\x17.changewatch.v1.PacketsR\apackets*\x83\x01\n" +
 	"\x04Stop\x12\x14\n" +
 	"\x10STOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSTOP_GAP\x10\x01\x12\x10\n" +
@@ -2076,7 +2096,8 @@ var file_changewatch_v1_route_proto_goTypes = []any{
 	nil,                           // 24: changewatch.v1.PathFilter.VantagePointLabelsEntry
 	nil,                           // 25: changewatch.v1.ImportResponse.SkippedEntry
 	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
-	(*Watched)(nil),               // 27: changewatch.v1.Watched
+	(*Packets)(nil),               // 27: changewatch.v1.Packets
+	(*Watched)(nil),               // 28: changewatch.v1.Watched
 }
 var file_changewatch_v1_route_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Route.stop:type_name -> changewatch.v1.Stop
@@ -2092,42 +2113,44 @@ var file_changewatch_v1_route_proto_depIdxs = []int32{
 	2,  // 10: changewatch.v1.GetRouteResponse.staleness:type_name -> changewatch.v1.Staleness
 	4,  // 11: changewatch.v1.GetRouteResponse.predicted:type_name -> changewatch.v1.Route
 	26, // 12: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
-	27, // 13: changewatch.v1.GetRouteResponse.watched:type_name -> changewatch.v1.Watched
-	4,  // 14: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
-	4,  // 15: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
-	7,  // 16: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
-	3,  // 17: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
-	22, // 18: changewatch.v1.Change.labels:type_name -> changewatch.v1.Change.LabelsEntry
-	26, // 19: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	26, // 20: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
-	26, // 21: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	10, // 22: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
-	26, // 23: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
-	27, // 24: changewatch.v1.GetHistoryResponse.watched:type_name -> changewatch.v1.Watched
-	26, // 25: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
-	26, // 26: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
-	26, // 27: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 28: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
-	4,  // 29: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
-	7,  // 30: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
-	27, // 31: changewatch.v1.DiffRoutesResponse.watched:type_name -> changewatch.v1.Watched
-	23, // 32: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
-	24, // 33: changewatch.v1.PathFilter.vantage_point_labels:type_name -> changewatch.v1.PathFilter.VantagePointLabelsEntry
-	26, // 34: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
-	26, // 35: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
-	15, // 36: changewatch.v1.ListChangesRequest.filter:type_name -> changewatch.v1.PathFilter
-	26, // 37: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
-	10, // 38: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
-	27, // 39: changewatch.v1.ListChangesResponse.watched:type_name -> changewatch.v1.Watched
-	4,  // 40: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
-	18, // 41: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
-	26, // 42: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
-	25, // 43: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	27, // 13: changewatch.v1.GetRouteResponse.packets:type_name -> changewatch.v1.Packets
+	28, // 14: changewatch.v1.GetRouteResponse.watched:type_name -> changewatch.v1.Watched
+	4,  // 15: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
+	4,  // 16: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
+	7,  // 17: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
+	3,  // 18: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
+	22, // 19: changewatch.v1.Change.labels:type_name -> changewatch.v1.Change.LabelsEntry
+	26, // 20: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	26, // 21: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	26, // 22: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	10, // 23: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
+	26, // 24: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
+	28, // 25: changewatch.v1.GetHistoryResponse.watched:type_name -> changewatch.v1.Watched
+	26, // 26: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
+	26, // 27: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
+	26, // 28: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 29: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
+	4,  // 30: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
+	7,  // 31: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
+	28, // 32: changewatch.v1.DiffRoutesResponse.watched:type_name -> changewatch.v1.Watched
+	23, // 33: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
+	24, // 34: changewatch.v1.PathFilter.vantage_point_labels:type_name -> changewatch.v1.PathFilter.VantagePointLabelsEntry
+	26, // 35: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
+	26, // 36: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
+	15, // 37: changewatch.v1.ListChangesRequest.filter:type_name -> changewatch.v1.PathFilter
+	26, // 38: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
+	10, // 39: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
+	28, // 40: changewatch.v1.ListChangesResponse.watched:type_name -> changewatch.v1.Watched
+	4,  // 41: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
+	18, // 42: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
+	26, // 43: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
+	25, // 44: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
+	27, // 45: changewatch.v1.TraceRequest.packets:type_name -> changewatch.v1.Packets
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_route_proto_init() }
@@ -2136,6 +2159,7 @@ func file_changewatch_v1_route_proto_init() {
 		return
 	}
 	file_changewatch_v1_watched_proto_init()
+	file_changewatch_v1_watchlist_proto_init()
 	file_changewatch_v1_route_proto_msgTypes[8].OneofWrappers = []any{}
 	file_changewatch_v1_route_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}

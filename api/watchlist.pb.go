@@ -23,13 +23,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// WatchlistRow says how some destinations are probed. Of several rows about one destination, the shortest interval counts.
+// WatchlistRow says how some destinations are probed. Of several rows about one destination, the shortest interval counts, and the first packets.
 type WatchlistRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A label, such as "customer=acme", or an address or prefix.
 	Destinations string `protobuf:"bytes,1,opt,name=destinations,proto3" json:"destinations,omitempty"`
-	// Each of their paths is traced within this time, whatever else goes on. It is from 10 seconds to an hour.
+	// Each of their paths is traced within this time, whatever else goes on. It is from 10 seconds to an hour. A row needs this, packets or both.
 	Interval *durationpb.Duration `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	Packets  *Packets             `protobuf:"bytes,3,opt,name=packets,proto3" json:"packets,omitempty"`
 	// The server sets this: how many paths the row is about, less those to excluded destinations.
 	Paths         uint64 `protobuf:"varint,10,opt,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -80,9 +81,80 @@ func (x *WatchlistRow) GetInterval() *durationpb.Duration {
 	return nil
 }
 
+func (x *WatchlistRow) GetPackets() *Packets {
+	if x != nil {
+		return x.Packets
+	}
+	return nil
+}
+
 func (x *WatchlistRow) GetPaths() uint64 {
 	if x != nil {
 		return x.Paths
+	}
+	return 0
+}
+
+// Packets says what probes look like, in place of each prober's own.
+type Packets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "icmp", "udp" or "tcp". It is "icmp" if only a size is given.
+	Protocol string `protobuf:"bytes,1,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// 33435 for UDP and 443 for TCP, if it is zero.
+	Port uint32 `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
+	// That of the whole IP packet, from 64 to 1,500 bytes, which is then not fragmented. TCP takes none.
+	Size          uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Packets) Reset() {
+	*x = Packets{}
+	mi := &file_changewatch_v1_watchlist_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Packets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Packets) ProtoMessage() {}
+
+func (x *Packets) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_watchlist_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Packets.ProtoReflect.Descriptor instead.
+func (*Packets) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_watchlist_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Packets) GetProtocol() string {
+	if x != nil {
+		return x.Protocol
+	}
+	return ""
+}
+
+func (x *Packets) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *Packets) GetSize() uint32 {
+	if x != nil {
+		return x.Size
 	}
 	return 0
 }
@@ -98,7 +170,7 @@ type SetWatchlistRequest struct {
 
 func (x *SetWatchlistRequest) Reset() {
 	*x = SetWatchlistRequest{}
-	mi := &file_changewatch_v1_watchlist_proto_msgTypes[1]
+	mi := &file_changewatch_v1_watchlist_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -110,7 +182,7 @@ func (x *SetWatchlistRequest) String() string {
 func (*SetWatchlistRequest) ProtoMessage() {}
 
 func (x *SetWatchlistRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_watchlist_proto_msgTypes[1]
+	mi := &file_changewatch_v1_watchlist_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -123,7 +195,7 @@ func (x *SetWatchlistRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWatchlistRequest.ProtoReflect.Descriptor instead.
 func (*SetWatchlistRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_watchlist_proto_rawDescGZIP(), []int{1}
+	return file_changewatch_v1_watchlist_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SetWatchlistRequest) GetRows() []*WatchlistRow {
@@ -141,7 +213,7 @@ type ListWatchlistRequest struct {
 
 func (x *ListWatchlistRequest) Reset() {
 	*x = ListWatchlistRequest{}
-	mi := &file_changewatch_v1_watchlist_proto_msgTypes[2]
+	mi := &file_changewatch_v1_watchlist_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +225,7 @@ func (x *ListWatchlistRequest) String() string {
 func (*ListWatchlistRequest) ProtoMessage() {}
 
 func (x *ListWatchlistRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_watchlist_proto_msgTypes[2]
+	mi := &file_changewatch_v1_watchlist_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +238,7 @@ func (x *ListWatchlistRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWatchlistRequest.ProtoReflect.Descriptor instead.
 func (*ListWatchlistRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_watchlist_proto_rawDescGZIP(), []int{2}
+	return file_changewatch_v1_watchlist_proto_rawDescGZIP(), []int{3}
 }
 
 type ListWatchlistResponse struct {
@@ -181,7 +253,7 @@ type ListWatchlistResponse struct {
 
 func (x *ListWatchlistResponse) Reset() {
 	*x = ListWatchlistResponse{}
-	mi := &file_changewatch_v1_watchlist_proto_msgTypes[3]
+	mi := &file_changewatch_v1_watchlist_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +265,7 @@ func (x *ListWatchlistResponse) String() string {
 func (*ListWatchlistResponse) ProtoMessage() {}
 
 func (x *ListWatchlistResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_watchlist_proto_msgTypes[3]
+	mi := &file_changewatch_v1_watchlist_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +278,7 @@ func (x *ListWatchlistResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWatchlistResponse.ProtoReflect.Descriptor instead.
 func (*ListWatchlistResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_watchlist_proto_rawDescGZIP(), []int{3}
+	return file_changewatch_v1_watchlist_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListWatchlistResponse) GetAsOf() *timestamppb.Timestamp {
@@ -247,7 +319,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_changewatch_v1_watchlist_proto_msgTypes[4]
+	mi := &file_changewatch_v1_watchlist_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +331,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_watchlist_proto_msgTypes[4]
+	mi := &file_changewatch_v1_watchlist_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +344,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_watchlist_proto_rawDescGZIP(), []int{4}
+	return file_changewatch_v1_watchlist_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reservation) GetPaths() uint64 {
@@ -314,12 +386,17 @@ var File_changewatch_v1_watchlist_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_watchlist_proto_rawDesc = "" +
 	"\n" +
-	"\x1echangewatch/v1/watchlist.proto\x12\x0echangewatch.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x7f\n" +
+	"\x1echangewatch/v1/watchlist.proto\x12\x0echangewatch.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb2\x01\n" +
 	"\fWatchlistRow\x12\"\n" +
 	"\fdestinations\x18\x01 \x01(\tR\fdestinations\x125\n" +
-	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12\x14\n" +
+	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x121\n" +
+	"\apackets\x18\x03 \x01(\v2\x17.changewatch.v1.PacketsR\apackets\x12\x14\n" +
 	"\x05paths\x18\n" +
-	" \x01(\x04R\x05paths\"G\n" +
+	" \x01(\x04R\x05paths\"M\n" +
+	"\aPackets\x12\x1a\n" +
+	"\bprotocol\x18\x01 \x01(\tR\bprotocol\x12\x12\n" +
+	"\x04port\x18\x02 \x01(\rR\x04port\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"G\n" +
 	"\x13SetWatchlistRequest\x120\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1c.changewatch.v1.WatchlistRowR\x04rows\"\x16\n" +
 	"\x14ListWatchlistRequest\"\xb9\x01\n" +
@@ -346,27 +423,29 @@ func file_changewatch_v1_watchlist_proto_rawDescGZIP() []byte {
 	return file_changewatch_v1_watchlist_proto_rawDescData
 }
 
-var file_changewatch_v1_watchlist_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_changewatch_v1_watchlist_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_changewatch_v1_watchlist_proto_goTypes = []any{
 	(*WatchlistRow)(nil),          // 0: changewatch.v1.WatchlistRow
-	(*SetWatchlistRequest)(nil),   // 1: changewatch.v1.SetWatchlistRequest
-	(*ListWatchlistRequest)(nil),  // 2: changewatch.v1.ListWatchlistRequest
-	(*ListWatchlistResponse)(nil), // 3: changewatch.v1.ListWatchlistResponse
-	(*Reservation)(nil),           // 4: changewatch.v1.Reservation
-	(*durationpb.Duration)(nil),   // 5: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
+	(*Packets)(nil),               // 1: changewatch.v1.Packets
+	(*SetWatchlistRequest)(nil),   // 2: changewatch.v1.SetWatchlistRequest
+	(*ListWatchlistRequest)(nil),  // 3: changewatch.v1.ListWatchlistRequest
+	(*ListWatchlistResponse)(nil), // 4: changewatch.v1.ListWatchlistResponse
+	(*Reservation)(nil),           // 5: changewatch.v1.Reservation
+	(*durationpb.Duration)(nil),   // 6: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
 var file_changewatch_v1_watchlist_proto_depIdxs = []int32{
-	5, // 0: changewatch.v1.WatchlistRow.interval:type_name -> google.protobuf.Duration
-	0, // 1: changewatch.v1.SetWatchlistRequest.rows:type_name -> changewatch.v1.WatchlistRow
-	6, // 2: changewatch.v1.ListWatchlistResponse.as_of:type_name -> google.protobuf.Timestamp
-	0, // 3: changewatch.v1.ListWatchlistResponse.rows:type_name -> changewatch.v1.WatchlistRow
-	4, // 4: changewatch.v1.ListWatchlistResponse.reservation:type_name -> changewatch.v1.Reservation
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 0: changewatch.v1.WatchlistRow.interval:type_name -> google.protobuf.Duration
+	1, // 1: changewatch.v1.WatchlistRow.packets:type_name -> changewatch.v1.Packets
+	0, // 2: changewatch.v1.SetWatchlistRequest.rows:type_name -> changewatch.v1.WatchlistRow
+	7, // 3: changewatch.v1.ListWatchlistResponse.as_of:type_name -> google.protobuf.Timestamp
+	0, // 4: changewatch.v1.ListWatchlistResponse.rows:type_name -> changewatch.v1.WatchlistRow
+	5, // 5: changewatch.v1.ListWatchlistResponse.reservation:type_name -> changewatch.v1.Reservation
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_watchlist_proto_init() }
@@ -380,7 +459,7 @@ func file_changewatch_v1_watchlist_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_watchlist_proto_rawDesc), len(file_changewatch_v1_watchlist_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,6 +78,36 @@ def priority() -> Checks:
     yield until(lambda: firing("bank-cut-off"), DUE) and cut_off() == {("fra", BANK)}, "one dark path did not page"
 
 
+def tcp_filter() -> Checks:
+    """Probers of ICMP track a customer by HTTPS, and two others by large packets. A filter drops HTTPS, and then the core large packets."""
+    large = paths_to(BANK, network.target(8))
+
+    def prepare() -> None:
+        provider.watch("customer=acme,,tcp,443,", "customer=bank,10s,,,1450", "customer=c8,10s,udp,,1450", header="interval,protocol,port,size")
+
+    def stop(*flags: str) -> str:
+        return str(cluster.ask("trace", "fra", *flags)["route"]["stop"])
+
+    provider.start(prepare=prepare)
+    yield cluster.current_routes() == network.usual(), "other packets do not find the routes"
+    drop("br1", 'oifname "to-cust" tcp dport 443')
+    yield until(lambda: firing("cut-off") and cut_off() == paths_to(*ACME), DUE), "the filter on HTTPS is not found"
+    stops = [stop(ACME[0], *flags) for flags in ([], ["--protocol=icmp"], ["--protocol=tcp", "--port=80"], ["--protocol=udp"])]
+    yield stops == ["STOP_DARK"] + ["STOP_REACHED"] * 3, f"traces do not show that only HTTPS is dropped: {stops}"
+    history = cluster.ask("history", "fra", ACME[0])["changes"]
+    yield [c["route"]["stop"] for c in history] == ["STOP_REACHED", "STOP_DARK"], "a trace with other packets was stored"
+    mend("br1")
+    yield until(lambda: not firing("cut-off"), DUE), "its alert stays open"
+    drop("p1", "meta length gt 1400")
+    yield until(lambda: firing("bank-cut-off") and cut_off() == large, DUE), "the loss of large packets is not found"
+    stops = [stop(network.target(9), f"--size={size}") for size in (1400, 1401)]
+    yield stops == ["STOP_REACHED", "STOP_GAP"], f"traces do not show which size is lost: {stops}"
+    mend("p1")
+    network.ip("far", "link set to-dst mtu 1400")
+    routes = [cluster.ask("trace", "fra", network.target(9), "--size=1450")["route"] for _ in range(2)]
+    yield all((r["hops"][-1], r["icmp_code"]) == (network.ADDRESS["far", "peer"], 4) for r in routes), f"a small MTU is not shown: {routes}"
+
+
 def _balance() -> None:
     """Makes p1 and p2 equal, with a hash of ports."""
     for router in "pe1", "pe2":
@@ -93,5 +123,5 @@ def ecmp() -> Checks:
 
 
 CASES: dict[str, Callable[[], Checks]] = {
-    "ping-filter": ping_filter, "one-prefix": one_prefix, "priority": priority, "ecmp": ecmp,
+    "ping-filter": ping_filter, "one-prefix": one_prefix, "priority": priority, "tcp-filter": tcp_filter, "ecmp": ecmp,
 }

@@ -23,6 +23,7 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | A notice's new fields | A letter's format 5 | It is sent with the fields of 0.4.0, since a server of that release may send it again |
 | Paths that are only presumed to be back after a window | `Aftermath.presumed` | It says that every path is back |
 | The [watchlist](watchlist.md) | The setting `watchlist` | It is refused, since a leader of 0.4.0 would not keep it |
+| A trace with other packets than its path's | Nothing: a leader takes one-off results out of a batch before it logs that | It is refused, since a leader of 0.4.0 would store it as the path's route |
 | How long a prober had been [quiet](bugs/gap-began-at-last-call.md) | `Quiet` in `Heard` and in `Stops` | A gap begins at the last call |
 
 ## Sent at any version
@@ -37,5 +38,6 @@ Release 0.4.0 passes over each of these, and none is in a log.
 | `Source` in a backup and a genesis, and the call `Succession` | It is [neither replaced nor a copy](succession.md) |
 | The header `Changewatch-Extent` | It refuses nobody after [a rollback](founding.md#an-image-from-before-the-growth) |
 | `Resumed` and `Began` in a server's account of itself | `status` does not say from when the cluster resumed |
+| `Shape` in an order, and `Packets` in a prober's account of itself | A prober of 0.4.0 sends its own packets. `status` says so, and `trace` refuses |
 | `Listed` in a sighting | One path alone makes no event |
 | `Withheld` in a prober's call, and a trail's `Last` | As before |

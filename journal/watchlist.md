@@ -40,6 +40,26 @@ The alternative was a new kind of alert, with its own closing, hold and failover
 If the roll call finds nothing wider, the site is that one path. The sighting is repeated until the change is ruled on, since the pool may have had no room for it.
 A change from an imported route is left out: one import in some hundreds is stale, and each would page.
 
+## Other packets
+
+Probers of ICMP missed a filter on port 443. A second prober of TCP found it, but doubled the host's packets and made every path twice. None noticed the loss of all packets over 1,400 bytes.
+
+| Option | Verdict |
+|---|---|
+| Keep the path's pings, and add a check of its end by the other packets | Its route would be another flow's, so the check's silence could not be placed. It needs a second state for each path |
+| Send the probers the table, with their policy | A label can have 250,000 destinations |
+| **The leader writes the shape on each order as it leaves** | Chosen. The planner does not know of it, and the prober remembers it only for its own tests |
+
+Such flows come from 256 source ports that depend on the prober's own protocol, so that one filter on the TCP socket passes them all, and a second prober on the host none.
+A SYN takes no size: many hosts and firewalls drop one that has data, and a reset acknowledges the data too, which would hide the probe's number.
+Linux remembers a router's "fragmentation needed", and would then refuse every TTL of the path itself, so the socket is told to ignore that.
+IPv6's "packet too big" is not read, so there such a route goes dark at that router and is not shown as refused.
+
+A trace with other packets to a tracked destination must not become its route. One-off results used to be logged, and passed over because their paths were unknown. The leader now takes them out first.
+
 ## Measured
 
 On FRR, among 54,000 paths at 54 probes a second, with 63 listed and the server killed once: none was overdue 35 s later. One path's move paged after 18 s, and one dark path after 22 s, on a 10 s interval with `wait: 5s` (one run).
+
+`core-link.yaml` at full size (seed 2, one run), with 125 destinations on 30 s, which is 50,000 paths and 28% of each budget. [The patch](watchlist-eval.patch) lists them and counts their traces.
+Every 30 s window, taken each second, had a trace of all 50,000, and the longest gap was 27.7 s. The event had 99.8% of its 2.8 million paths after 5 s.

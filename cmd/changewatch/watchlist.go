@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	command("watchlist", "Operate", "Have some destinations traced on an interval.", &watchlistCmd{})
+	command("watchlist", "Operate", "Have some destinations traced on an interval, or with other packets.", &watchlistCmd{})
 }
 
 type watchlistCmd struct {
@@ -28,7 +28,7 @@ func (c *listWatchlistCmd) Run(ctx context.Context) error {
 
 type loadWatchlistCmd struct {
 	remote
-	File string `arg:"" help:"A CSV with a header, of destinations and interval; - for standard input."`
+	File string `arg:"" help:"A CSV with a header, of destinations and any of interval, protocol, port and size; - for standard input."`
 }
 
 func (c *loadWatchlistCmd) Run(ctx context.Context) error {

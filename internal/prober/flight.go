@@ -27,6 +27,8 @@ type flight struct {
 	found *route.Route
 	// tracked says that an order for one of the vantage point's paths asked for the packet.
 	tracked bool
+	// apart is as the job is.
+	apart bool
 	// slot is the TTL, or farSlot; nth counts the job's packets from 1.
 	slot uint8
 	nth  uint16
@@ -103,7 +105,7 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 		return true
 	}
 	f.answered = true
-	if f.variant == 0 {
+	if f.variant == 0 && !f.apart {
 		c.doorstep.saw(at, int(f.slot), r.From)
 		c.refusals.heard(f, r)
 	}
@@ -129,7 +131,7 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 		j.at, j.sent = f.at, max(f.nth, j.replies) // the packets after a late one have not had their time
 		result := f.result(r)
 		if o := &j.order; o.Purpose == probe.Watch && o.TTLs[2] != 0 && j.unsent == 0 && j.replies == 1 {
-			result.Timing = probe.NewTiming(rtt, o.TTLs[0], c.cfg.Source.Flow.Protocol == packet.UDP)
+			result.Timing = probe.NewTiming(rtt, o.TTLs[0], c.sourceOf(j).Flow.Protocol == packet.UDP)
 		}
 		c.finish(j, result)
 		return true

@@ -99,6 +99,7 @@ var noRoute route.Route
 
 func (c *Core) start(now lease.Mono, o probe.Order) *job {
 	j := takeSpare(&c.spareJobs)
+	o.Shape = c.shapes.of(&o)
 	*j = job{order: o, serial: j.serial, place: len(c.jobs), began: now, patience: c.slow[o.Dest]}
 	c.jobs = append(c.jobs, j)
 	if o.ID != selfTest {
@@ -111,7 +112,7 @@ func (c *Core) start(now lease.Mono, o probe.Order) *job {
 		j.tracer.sight, j.tracer.firewall = &c.sight, c.aliases.firewall(o.Dest)
 		c.sight.side(o.Dest).passage.expect(now, o.Dest, j.tracer.known)
 		j.tracer.destRations = c.hosts.ration(j.tracer.known)
-		j.tracer.mayPing = c.cfg.Source.Flow.Protocol == packet.UDP
+		j.tracer.mayPing = c.sourceOf(j).Flow.Protocol == packet.UDP
 		if o.Purpose == probe.Discover {
 			c.atlas.used = now
 		} else if o.Purpose != probe.Request {
@@ -147,6 +148,9 @@ func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 	j.first = cmp.Or(j.first, j.at)
 	f := flight{dest: j.order.Dest, sent: now, at: j.at, job: j, serial: j.serial, found: j.found, nth: j.sent}
 	f.tracked = j.order.ID != selfTest && !j.order.OneOff
+	if f.apart = j.apart(); f.apart {
+		f.found = nil
+	}
 	ping, syn := false, j.syn
 	switch {
 	case j.reflow != nil:
@@ -155,9 +159,9 @@ func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 		ping = j.tracer.launch(&f)
 	default:
 		f.slot, j.awaiting = min(j.order.TTLs[j.sent-1], route.MaxHops), true
-		syn = syn || c.tcpOnly.reaches(now, f.dest, f.slot)
+		syn = syn || c.tcpOnly.reaches(now, f.dest, f.slot) && c.mayKnock(j)
 	}
-	return packet.Probe{Dest: f.dest, TTL: f.ttl(), ID: c.flights.add(f), Variant: f.variant, Ping: ping, Syn: syn}
+	return packet.Probe{Dest: f.dest, TTL: f.ttl(), ID: c.flights.add(f), Variant: f.variant, Ping: ping, Syn: syn, Shape: j.order.Shape}
 }
 
 func (c *Core) stir(j *job) {
@@ -212,10 +216,14 @@ func (c *Core) advance(now lease.Mono, j *job) {
 		if c.awaitsSibling(now, j) || c.awaitsKnock(now, j) {
 			return
 		}
+		if j.apart() {
+			c.finishTrace(j, t.result())
+			return
+		}
 		c.refusals.lend(t, now)
 		c.aliases.learn(t.dest, &t.hops[t.last])
 		c.hosts.learn(t)
-		if !c.cfg.Source.Translated(t.dest) {
+		if !c.sourceOf(j).Translated(t.dest) {
 			c.finishTrace(j, t.result())
 			return
 		}
@@ -232,9 +240,11 @@ func (c *Core) advance(now lease.Mono, j *job) {
 }
 
 func (c *Core) finishTrace(j *job, trace *route.Trace) {
-	c.sight.side(j.order.Dest).passage.carry(trace, j.tracer.known, j.began)
-	c.refusals.carry(trace, j.order.Dest, j.tracer.known, c.reviewed)
-	c.refusals.noteEnd(j.order.Dest, trace.Route.Stop)
+	if !j.apart() {
+		c.sight.side(j.order.Dest).passage.carry(trace, j.tracer.known, j.began)
+		c.refusals.carry(trace, j.order.Dest, j.tracer.known, c.reviewed)
+		c.refusals.noteEnd(j.order.Dest, trace.Route.Stop)
+	}
 	trace.At, *j.found = j.at, trace.Route
 	c.finish(j, probe.Result{Trace: trace, Missed: j.tracer.missed(), Once: j.tracer.once(), Began: j.first})
 }

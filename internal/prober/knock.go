@@ -10,7 +10,7 @@ import (
 )
 
 // A destination that falls silent while its last router answers may only be dropping pings, or be out of replies to UDP.
-// So it is asked by TCP before its silence counts. A prober of TCP asks no other way: a filter on its port is what it is there to find.
+// So it is asked by TCP before its silence counts.
 
 // knocks is how many SYNs each question takes.
 const knocks = 2
@@ -38,7 +38,7 @@ func (t *tracer) mayBeLastRouter() bool {
 // awaitsKnock reports whether a finished trace must wait for the test, which it starts or acts on.
 func (c *Core) awaitsKnock(now lease.Mono, j *job) bool {
 	t, test := j.tracer, j.knock
-	if delete(c.tcpOnly, t.dest); t.stop != route.Dark || c.cfg.Source.Flow.Protocol == packet.TCP {
+	if delete(c.tcpOnly, t.dest); t.stop != route.Dark || !c.mayKnock(j) {
 		return false
 	}
 	sure := t.onlyDestinationIsSilent()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,18 +10,22 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
-// traceOnce measures the route to an address that a vantage point does not track. Nothing is stored.
-func (s *Server) traceOnce(ctx context.Context, path query.Path) (*api.GetRouteResponse, error) {
+// traceOnce measures the route to an address that a vantage point does not track, or with other packets than the path's. Nothing is stored.
+func (s *Server) traceOnce(ctx context.Context, path query.Path, shape *packet.Shape) (*api.GetRouteResponse, error) {
+	if shape != nil && s.Mixed() {
+		return nil, refused("a trace with other packets needs cluster version 3, which begins once every server is upgraded")
+	}
 	if !path.Dest.IP().IsGlobalUnicast() {
 		return nil, invalid("%s is not an address that routers forward to", path.Dest)
 	}
-	m, q := &s.replicas.shards.At(s.ShardOf(path.VP)).member, &traceQuestion{Path: path, Caller: rand.Text()}
+	m, q := &s.replicas.shards.At(s.ShardOf(path.VP)).member, &traceQuestion{Path: path, Caller: rand.Text(), Shape: shape}
 	for start := time.Now(); time.Since(start) < traceWait; time.Sleep(tracePoll) {
 		res, err := s.mayTrace(ctx, path)
 		if err != nil {
@@ -32,6 +37,8 @@ func (s *Server) traceOnce(ctx context.Context, path query.Path) (*api.GetRouteR
 			return nil, err
 		case progress.Busy:
 			return nil, connect.NewError(connect.CodeResourceExhausted, lead.ErrBusy)
+		case progress.Unshaped:
+			return nil, refused("vantage point %q: %s", path.VP, lead.ErrUnshaped.Error())
 		case progress.OneOff == nil:
 			continue
 		case progress.OneOff.Trace == nil:
@@ -39,7 +46,9 @@ func (s *Server) traceOnce(ctx context.Context, path query.Path) (*api.GetRouteR
 		}
 		t := *progress.OneOff.Trace
 		res.Route, res.CheckedAt, res.Current = wire.Route(t), wire.Stamp(t.At), true
-		s.replicas.Catalog(func(c *catalog.State) { res.Route.Details = wire.Details(t, c.Origins().Of) })
+		s.replicas.Catalog(func(c *catalog.State) {
+			res.Route.Details, res.Packets = wire.Details(t, c.Origins().Of), wire.Packets(cmp.Or(shape, c.Watchlist().Shape(path.Dest)))
+		})
 		return res, nil
 	}
 	return nil, errNoTrace
@@ -67,6 +76,6 @@ func (s *Server) traceOnceHere(q *traceQuestion) (*lead.Progress, error) {
 	if ld == nil {
 		return nil, l.shard.notLeader()
 	}
-	result, err := ld.TraceOnce(s.replicas.Now(), q.Caller, q.Path.VP, q.Path.Dest)
-	return &lead.Progress{OneOff: result, Busy: errors.Is(err, lead.ErrBusy)}, nil
+	result, err := ld.TraceOnce(s.replicas.Now(), q.Caller, q.Path.VP, q.Path.Dest, q.Shape)
+	return &lead.Progress{OneOff: result, Busy: errors.Is(err, lead.ErrBusy), Unshaped: errors.Is(err, lead.ErrUnshaped)}, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/summons"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
@@ -52,6 +53,8 @@ type traceQuestion struct {
 	After route.Time `cbor:"41,keyasint,omitempty"`
 	// For says who will make do with that. Release 0.4.0 leaves it out.
 	For probe.Errand `cbor:"42,keyasint,omitzero"`
+	// Shape goes with Caller, from the third cluster version on.
+	Shape *packet.Shape `cbor:"43,keyasint,omitempty"`
 }
 
 func (s *Server) askTraceHere(ctx context.Context, q *traceQuestion) (*lead.Progress, error) {
@@ -85,6 +88,11 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 	if err != nil {
 		return nil, err
 	}
+	if shape, err := wire.ParsePackets(req.GetPackets()); err != nil {
+		return nil, invalid("%w", err)
+	} else if shape != nil {
+		return s.traceOnce(ctx, path, shape)
+	}
 	rules, _, err := s.rules(ctx)
 	if err != nil {
 		return nil, err
@@ -95,7 +103,7 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 		res, err := s.GetRoute(ctx, &api.GetRouteRequest{VantagePoint: req.GetVantagePoint(), Destination: req.GetDestination()})
 		standIn := err == nil && res.GetDestination() != path.Dest.String()
 		if standIn || connect.CodeOf(err) == connect.CodeNotFound && !strings.Contains(req.GetDestination(), "/") {
-			return s.traceOnce(ctx, path)
+			return s.traceOnce(ctx, path, nil)
 		} else if err != nil {
 			return nil, err
 		}

@@ -73,8 +73,10 @@ type survey struct {
 	node replica.Status
 	asOf route.Time
 	// refusal is why some part could not be read. Then the catalog may be old, and some of censuses are nil.
-	refusal  error
-	rules    *catalog.Rules
+	refusal error
+	rules   *catalog.Rules
+	// shapes says that the watchlist gives some destinations other packets.
+	shapes   bool
 	censuses []*query.Census
 	// servers lacks those that did not answer.
 	servers map[string]*leadership
@@ -109,7 +111,7 @@ func (s *Server) survey(ctx context.Context, wait time.Duration) *survey {
 	if v.refusal = group.Wait(); len(v.censuses) != s.replicas.Shards() {
 		return s.survey(ctx, wait)
 	}
-	s.replicas.Catalog(func(c *catalog.State) { v.rules = c.Rules() })
+	s.replicas.Catalog(func(c *catalog.State) { v.rules, v.shapes = c.Rules(), c.Watchlist().HasShapes() })
 	v.asOf = cmp.Or(v.asOf, s.replicas.Now())
 	for _, c := range v.censuses {
 		if c != nil {
@@ -298,7 +300,7 @@ func (s *Server) vantagePoints(v *survey) (vps []*api.VantagePoint) {
 			}
 			vps = append(vps, &api.VantagePoint{
 				Name: string(vp.Name), Shard: uint32(index), Budget: uint32(budget), Paused: policy.Paused, Labels: settings.Labels,
-				Version: fmt.Sprintf("%.80s", prober.About.Release), Sources: sourcesOf(prober.About),
+				Version: fmt.Sprintf("%.80s", prober.About.Release), Sources: sourcesOf(prober.About), Packets: fmt.Sprintf("%.80s", prober.About.Packets),
 				Online: vp.Online, HeardAt: wire.Stamp(vp.Heard), ResultAt: wire.Stamp(vp.LastResult),
 				Paths: uint32(vp.Paths), UnroutedPaths: uint32(vp.Unrouted - vp.Barred), Problem: v.problem(vp, prober),
 				Probes: prober.Sent.Total(), ProbesByPurpose: prober.Sent.ByName(),
@@ -337,6 +339,8 @@ func (v *survey) problem(vp query.CensusVP, prober lead.Prober) string {
 		return "it has no destinations: add again any that were lost with its shard"
 	case vp.Paths > vp.Barred && !v.rules.Policy(vp.Name, 0).Paused && v.asOf.Sub(max(vp.LastResult, prober.Excused)) > idleAfter:
 		return "it is heard, but delivers no results"
+	case v.shapes && prober.About.Release != "" && prober.About.Packets == "":
+		return lead.ErrUnshaped.Error() + ", whatever the watchlist says"
 	}
 	return ""
 }

@@ -42,3 +42,18 @@ func TestAWatchlistWaitsUntilEveryServerWouldKeepIt(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAProberThatWouldPassOverOtherPacketsIsNotAskedToTraceWithThem(t *testing.T) {
+	c := servertest.Start(t, 1, server.Config{})
+	c.Probe("ams").Old.Store(true)
+	servertest.Await(t, "the prober has called again", func() bool {
+		list, err := c.Client.ListVantagePoints(t.Context(), &api.ListVantagePointsRequest{})
+		return err == nil && list.GetVantagePoints()[0].GetPackets() == ""
+	})
+	for cause, packets := range map[string]*api.Packets{"is of an earlier release": {Protocol: "tcp"}, "a port needs the protocol": {Port: 80}} {
+		_, err := c.Client.Trace(t.Context(), &api.TraceRequest{VantagePoint: "ams", Destination: servertest.Dest(0), Packets: packets})
+		if err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%v: got %v", packets, err)
+		}
+	}
+}

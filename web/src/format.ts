@@ -1,6 +1,6 @@
 // Numbers, times and the API's terms, in words. Times are in UTC, as on the command line.
 import { timestampMs, type Timestamp } from "@bufbuild/protobuf/wkt";
-import { PathState, Staleness, Stop, type Event, type Round, type Route } from "./messages";
+import { PathState, Staleness, Stop, type Event, type Packets, type Round, type Route } from "./messages";
 
 export const millis = (t: Timestamp | undefined) => (t ? timestampMs(t) : 0);
 
@@ -100,3 +100,5 @@ export function ending(r: Route): string {
   };
   return (text[r.stop] ?? "goes on unseen") + (r.mixed ? "; changed during the trace" : "");
 }
+
+export const packets = (p: Packets) => p.protocol + (p.port ? ` port ${p.port}` : "") + (p.size ? `, ${p.size} bytes` : "");

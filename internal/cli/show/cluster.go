@@ -119,11 +119,11 @@ func Servers(w io.Writer, s *api.GetStatusResponse) {
 
 // VantagePoints writes the list of vantage points.
 func VantagePoints(w io.Writer, list *api.ListVantagePointsResponse) {
-	t := newTable(w, "NAME", "STATE", "HEARD", "LAST RESULT", "BUDGET", "PATHS", "SHARD", "VERSION", "SOURCE", "LABELS", "PROBLEM")
+	t := newTable(w, "NAME", "STATE", "HEARD", "LAST RESULT", "BUDGET", "PATHS", "SHARD", "VERSION", "SOURCE", "PACKETS", "LABELS", "PROBLEM")
 	for _, vp := range list.GetVantagePoints() {
 		state := either(vp.GetOnline(), "online", "offline") + either(vp.GetPaused(), ", paused", "")
 		t.row(vp.GetName(), state, ago(vp.GetHeardAt(), list.GetAsOf()), ago(vp.GetResultAt(), list.GetAsOf()),
-			vp.GetBudget(), Number(vp.GetPaths()), vp.GetShard(), dash(vp.GetVersion()), dash(strings.Join(vp.GetSources(), " ")), labels(vp.GetLabels()), vp.GetProblem())
+			vp.GetBudget(), Number(vp.GetPaths()), vp.GetShard(), dash(vp.GetVersion()), dash(strings.Join(vp.GetSources(), " ")), dash(vp.GetPackets()), labels(vp.GetLabels()), vp.GetProblem())
 	}
 	t.Flush()
 	footer(w, list.GetAsOf())

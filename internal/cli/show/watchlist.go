@@ -9,15 +9,19 @@ import (
 
 // Watchlist writes its rows, and what they cost.
 func Watchlist(w io.Writer, list *api.ListWatchlistResponse) {
-	t := newTable(w, "DESTINATIONS", "INTERVAL", "PATHS")
+	t := newTable(w, "DESTINATIONS", "INTERVAL", "PACKETS", "PATHS")
 	for _, row := range list.GetRows() {
-		t.row(row.GetDestinations(), span(row.GetInterval().AsDuration()), Number(row.GetPaths()))
+		t.row(row.GetDestinations(), either(row.GetInterval() == nil, "-", span(row.GetInterval().AsDuration())), dash(packets(row.GetPackets())), Number(row.GetPaths()))
 	}
 	t.Flush()
 	if r := list.GetReservation(); r != nil {
 		fmt.Fprintf(w, "\n%s.\n", reservation(r))
 	}
 	footer(w, list.GetAsOf())
+}
+
+func packets(p *api.Packets) string {
+	return p.GetProtocol() + either(p.GetPort() == 0, "", fmt.Sprint(" port ", p.GetPort())) + either(p.GetSize() == 0, "", fmt.Sprintf(", %d bytes", p.GetSize()))
 }
 
 func reservation(r *api.Reservation) string {

@@ -2,11 +2,13 @@ package lists
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +21,7 @@ import (
 // Watchlist reads a CSV whose header names some of watchlistColumns, in any order.
 func Watchlist(path string) ([]*api.WatchlistRow, error) { return load(path, parseWatchlist) }
 
-var watchlistColumns = []string{"destinations", "interval"}
+var watchlistColumns = []string{"destinations", "interval", "protocol", "port", "size"}
 
 func parseWatchlist(data []byte) (rows []*api.WatchlistRow, _ error) {
 	table := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
@@ -66,6 +68,20 @@ func readWatchlistRow(out *api.WatchlistRow, r row) error {
 		}
 		out.Interval = durationpb.New(interval)
 	}
+	port, errPort := positive("port", cell("port"))
+	size, errSize := positive("size", cell("size"))
+	if cell("protocol") != "" || port != 0 || size != 0 {
+		out.Packets = &api.Packets{Protocol: cell("protocol"), Port: port, Size: size}
+	}
 	_, err := wire.ParseWatchlistRow(out)
-	return err
+	return cmp.Or(errPort, errSize, err)
+}
+
+// positive reads a cell that may be empty.
+func positive(name, text string) (uint32, error) {
+	n, err := strconv.ParseUint(text, 10, 32)
+	if text != "" && (err != nil || n == 0) {
+		return 0, fmt.Errorf("the %s %.80q is not a number above zero", name, text)
+	}
+	return uint32(n), nil
 }

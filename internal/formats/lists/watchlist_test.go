@@ -15,6 +15,14 @@ var badWatchlists = map[string]string{
 	"destinations,interval\ncustomer=acme,30":                    `the interval "30" is not a time`,
 	"destinations,interval\ncustomer=acme,-30s":                  "an interval is from 10s to 1h, not -30s",
 	"destinations,interval\ncustomer=acme,2h":                    "an interval is from 10s to 1h",
+	"destinations,interval\na=b,":                                "a row needs an interval, a protocol or a size",
+	"destinations,protocol\na=b,sctp":                            `the protocol "sctp" is not icmp, udp or tcp`,
+	"destinations,port\na=b,443":                                 "a port needs the protocol udp or tcp",
+	"destinations,protocol,port\na=b,tcp,0":                      `the port "0" is not a number above zero`,
+	"destinations,protocol,port\na=b,udp,65536":                  "a port is from 1 to 65535, not 65536",
+	"destinations,size\na=b,9000":                                "a size is from 64 to 1500 bytes, not 9000",
+	"destinations,size\na=b,big":                                 `the size "big" is not a number`,
+	"destinations,protocol,size\na=b,tcp,1400":                   "a size needs the protocol icmp or udp",
 	"destinations,interval\ncustomer=acme":                       "wrong number of fields",
 	"destinations,interval\n" + strings.Repeat("a=b,1h\n", 1001): "1000 rows at most",
 }
@@ -36,7 +44,7 @@ func FuzzWatchlist(f *testing.F) {
 		rows, _ := parseWatchlist([]byte(text))
 		for _, row := range rows {
 			r, err := wire.ParseWatchlistRow(row)
-			if again, _ := wire.ParseWatchlistRow(wire.WatchlistRow(r)); err != nil || again != r {
+			if again, _ := wire.ParseWatchlistRow(wire.WatchlistRow(r)); err != nil || !again.Equal(r) {
 				t.Errorf("%v is read as %v (%v), and then as %v", row, r, err, again)
 			}
 		}

@@ -24,6 +24,8 @@ const (
 	quoteSize = 8
 	tcpSize   = 20
 
+	dontFragment = 0x40
+
 	flagSYN, flagRST, flagACK = 0x02, 0x04, 0x10
 )
 
@@ -54,6 +56,8 @@ type header struct {
 	proto, ttl uint8
 	id         uint16 // IPv4 only
 	label      uint32 // IPv6 only
+	// whole forbids an IPv4 router to fragment the packet.
+	whole bool
 }
 
 // parseIP splits a packet. It trusts no length field, since quotes are cut short and some routers mangle them.
@@ -86,6 +90,9 @@ func (h header) append(b []byte, size int) []byte {
 	b = be.AppendUint16(append(b, 0x45, 0), uint16(header4Size+size))
 	b = be.AppendUint16(b, h.id)
 	b = append(append(append(b, 0, 0, h.ttl, h.proto, 0, 0), h.src[12:]...), h.dst[12:]...)
+	if h.whole {
+		b[start+6] = dontFragment
+	}
 	be.PutUint16(b[start+10:], checksum(sum(b[start:])))
 	return b
 }

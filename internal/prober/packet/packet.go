@@ -29,6 +29,8 @@ type Probe struct {
 	Ping bool
 	// Syn sends a TCP SYN in place of either. A refusal of it is not read.
 	Syn bool
+	// Shape is nil for the prober's own.
+	Shape *Shape
 }
 
 // Kind is what a reply says.

@@ -316,3 +316,27 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestShapedProbesHaveTheirSizeAndOnlyTheirSenderReadsTheReplies(t *testing.T) {
+	for _, dest := range []route.Addr{addr("198.51.100.7"), addr("2001:db8::7")} {
+		router := map[bool]route.Addr{true: addr("198.51.100.1"), false: addr("2001:db8::1")}[is4(dest)]
+		for _, shape := range []Shape{{ICMP, 0, LeastSize}, {ICMP, 0, MostSize}, {UDP, 53, 1401}, {UDP, 33435, 0}, {TCP, 22, 0}, {TCP, 443, 0}} {
+			for _, sender := range []Protocol{ICMP, UDP, TCP} {
+				p := Probe{Dest: dest, TTL: 3, ID: 9, Shape: &shape}
+				request := source(sender).Append(nil, p)
+				sent, _ := ParseProbe(request)
+				if sent.Flow.Protocol != shape.Protocol || sent.Flow.DestPort != shape.Port || shape.Size != 0 && len(request) != int(shape.Size) ||
+					is4(dest) && (request[6] == dontFragment) != (shape.Size != 0) {
+					t.Errorf("%v sends %+v as %+v, in % x", sender, shape, sent.Flow, request[:40])
+				}
+				for kind, from := range map[Kind]route.Addr{Expired: router, Arrived: dest} {
+					reply := AppendReply(nil, request, Reply{From: from, Kind: kind})
+					expect(t, DefaultFlow(sender), reply, Reply{ID: p.ID, Dest: dest, From: from, Kind: kind})
+					if _, taken := DefaultFlow((sender + 1) % 3).Parse(reply); taken {
+						t.Errorf("another prober reads the reply to %v's %+v", sender, shape)
+					}
+				}
+			}
+		}
+	}
+}

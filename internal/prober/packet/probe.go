@@ -8,12 +8,17 @@ import (
 
 // Append appends p as a whole IP packet. The source must have an address For it.
 func (s Source) Append(b []byte, p Probe) []byte {
-	if p.Ping {
-		s.Flow = s.Flow.pings()
-	} else if p.Syn {
+	switch shaped := s.Shaped(p.Shape).Flow; {
+	case p.Syn:
 		s.Flow = s.Flow.syns()
+	case p.Ping && shaped != s.Flow:
+		s.Flow = Flow{Protocol: ICMP, SourcePort: shaped.SourcePort, Label: shaped.Label}
+	case p.Ping:
+		s.Flow = s.Flow.pings()
+	default:
+		s.Flow = shaped
 	}
-	h := header{src: s.For(p.Dest), dst: p.Dest, ttl: p.TTL, id: uint16(p.ID), label: s.Flow.Label}
+	h := header{src: s.For(p.Dest), dst: p.Dest, ttl: p.TTL, id: uint16(p.ID), label: s.Flow.Label, whole: p.Shape != nil && p.Shape.Size != 0}
 	var space [tcpSize]byte
 	port := s.Flow.SourcePort + uint16(p.Variant)
 	segment := be.AppendUint16(be.AppendUint16(space[:0], port), s.Flow.DestPort)
@@ -23,9 +28,12 @@ func (s Source) Append(b []byte, p Probe) []byte {
 		h.proto = f.icmp
 		segment = appendTag(be.AppendUint16(append(space[:0], f.echo, 0, 0, 0), port), p.ID)
 		segment = appendDigest(segment, p.Dest)
+		segment = append(segment, make([]byte, p.padding(len(segment)))...)
 	case UDP:
 		h.proto = protoUDP
-		segment = appendTag(append(segment, 0, quoteSize+tagSize, 0, 0), p.ID)
+		padding := p.padding(quoteSize + tagSize)
+		segment = appendTag(append(be.AppendUint16(segment, uint16(quoteSize+tagSize+padding)), 0, 0), p.ID)
+		segment = append(segment, make([]byte, padding)...)
 	case TCP:
 		h.proto = protoTCP
 		segment = append(appendTag(segment, p.ID), 0, 0, 0, 0, tcpSize/4<<4, flagSYN, 0xff, 0xff, 0, 0, 0, 0)

@@ -117,7 +117,7 @@ func (r *raw) use(local route.Addr) error {
 		return err
 	}
 	next.senders[f] = sender
-	if err := errors.Join(next.listen(local, f.icmp, nil), next.listen(local, protoTCP, portFilter(local, r.flow.syns().SourcePort))); err != nil {
+	if err := errors.Join(ignorePathMTU(sender, local), next.listen(local, f.icmp, nil), next.listen(local, protoTCP, portFilter(local, r.flow))); err != nil {
 		return errors.Join(err, next.Close())
 	}
 	if old := r.senders[f]; old != nil {
@@ -146,8 +146,16 @@ func (r *raw) listen(local route.Addr, proto uint8, filter []unix.SockFilter) er
 	return unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
 }
 
+// ignorePathMTU keeps the host from holding back a large probe because a router has refused an earlier one.
+func ignorePathMTU(s *socket, local route.Addr) error {
+	if is4(local) {
+		return unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	}
+	return unix.SetsockoptInt(s.fd, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+}
+
 // portFilter keeps the host's other TCP traffic from crowding out replies. IPv6 raw sockets see no IP header.
-func portFilter(local route.Addr, port uint16) []unix.SockFilter {
+func portFilter(local route.Addr, flow Flow) []unix.SockFilter {
 	skipHeader := unix.SockFilter{Code: unix.BPF_LDX | unix.BPF_IMM}
 	if is4(local) {
 		skipHeader.Code = unix.BPF_LDX | unix.BPF_B | unix.BPF_MSH
@@ -155,7 +163,9 @@ func portFilter(local route.Addr, port uint16) []unix.SockFilter {
 	return []unix.SockFilter{
 		skipHeader,
 		{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_IND, K: 2},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(port), Jf: 1},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(flow.syns().SourcePort), Jt: 2},
+		{Code: unix.BPF_ALU | unix.BPF_SUB | unix.BPF_K, K: uint32(flow.firstGuestPort())},
+		{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: guestPorts, Jt: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0xffff},
 		{Code: unix.BPF_RET | unix.BPF_K},
 	}

@@ -20,14 +20,14 @@ func (f Flow) Parse(b []byte) (Reply, bool) {
 	switch fam := familyOf(h.dst); {
 	case h.proto == protoTCP && len(segment) >= tcpSize:
 		arrived.ID, ok = idOfTag(be.Uint32(segment[8:]) - 1)
-		return arrived, ok && be.Uint16(segment) == f.syns().DestPort && be.Uint16(segment[2:]) == f.syns().SourcePort
+		return arrived, ok && (be.Uint16(segment) == f.syns().DestPort && be.Uint16(segment[2:]) == f.syns().SourcePort || f.isGuestPort(be.Uint16(segment[2:])))
 	case h.proto != fam.icmp:
 	case segment[0] == fam.echoReply:
 		arrived.ID = ID(be.Uint16(segment[6:]))
 		if len(segment) >= digestAt+digestSize && be.Uint16(segment[digestAt:]) != digestOf(h.src) {
 			arrived.Dest, arrived.digest = route.Silent, be.Uint16(segment[digestAt:])
 		}
-		return arrived, f.pings().Protocol == ICMP && be.Uint16(segment[4:]) == f.pings().SourcePort
+		return arrived, f.pings().Protocol == ICMP && be.Uint16(segment[4:]) == f.pings().SourcePort || f.isGuestPort(be.Uint16(segment[4:]))
 	case segment[0] == fam.expired && segment[1] == 0, segment[0] == fam.unreachable:
 		return f.parseError(h, segment)
 	}
@@ -38,17 +38,20 @@ func (f Flow) parseError(h header, icmp []byte) (Reply, bool) {
 	fam, body := familyOf(h.dst), icmp[quoteSize:]
 	sent, ok := ParseProbe(body)
 	own := sent.Flow.Protocol == f.Protocol && sent.Flow.DestPort == f.DestPort
-	if syn := sent.Flow.Protocol == TCP && sent.Flow.SourcePort == f.syns().SourcePort; !ok || !own && (!syn || icmp[0] != fam.expired) {
+	knock := sent.Flow.Protocol == TCP && sent.Flow.SourcePort == f.syns().SourcePort && icmp[0] == fam.expired
+	// A NAT that has left its own source in the quote has left its own port too.
+	guest := f.isGuestPort(sent.Flow.SourcePort) || sent.Source != h.dst
+	if !ok || !guest && (!own && !knock || f.isAnyGuestPort(sent.Flow.SourcePort)) {
 		return Reply{}, false
 	}
-	if own && sent.Source == h.dst && f.Protocol == ICMP && sent.Flow.SourcePort != f.SourcePort && !tagged(body) {
+	if own && !guest && f.Protocol == ICMP && sent.Flow.SourcePort != f.SourcePort && !tagged(body) {
 		return Reply{}, false // another program's ping
 	}
 	r := Reply{ID: sent.ID, Dest: sent.Dest, From: h.src, Labels: labels(body, int(icmp[fam.lengthAt])*fam.lengthUnit)}
 	switch {
 	case icmp[0] == fam.expired:
 		r.Kind = Expired
-	case f.Protocol == UDP && icmp[1] == fam.portCode:
+	case sent.Flow.Protocol == UDP && icmp[1] == fam.portCode:
 		r.Kind = Arrived
 	default:
 		r.Kind, r.Code = Unreachable, icmp[1]

@@ -122,6 +122,8 @@ type About struct {
 	Release string     `cbor:"1,keyasint,omitempty"`
 	V4      route.Addr `cbor:"2,keyasint"`
 	V6      route.Addr `cbor:"3,keyasint"`
+	// Packets names its own protocol and port. A prober of release 0.4.0 does not.
+	Packets string `cbor:"4,keyasint,omitempty"`
 }
 
 // Measuring reports whether the prober would notice a change. If not, its call is no sign that its routes are current.

@@ -12,7 +12,7 @@ func TestAOneOffTraceThatCaughtTheRouteChangingIsMadeAgain(t *testing.T) {
 	l, p, now := &Leader{}, &Prober{}, route.Time(1e12)
 	l.tray.probers = map[route.VP]*Prober{"ams": p}
 	for _, mixed := range []bool{true, false} {
-		if res, err := l.TraceOnce(now, "caller", "ams", route.Addr{}); res != nil || err != nil {
+		if res, err := l.TraceOnce(now, "caller", "ams", route.Addr{}, nil); res != nil || err != nil {
 			t.Fatal("it answered with no steady trace:", res, err)
 		}
 		orders := l.orderOneOff(now, p, 300)
@@ -22,7 +22,7 @@ func TestAOneOffTraceThatCaughtTheRouteChangingIsMadeAgain(t *testing.T) {
 		p.oneOffs.observe([]probe.Batch{{Results: []probe.Result{{Order: orders[0].ID, Trace: &route.Trace{Mixed: mixed}}}}})
 		now = now.Add(oneOffKept / 2)
 	}
-	if res, err := l.TraceOnce(now, "caller", "ams", route.Addr{}); err != nil || res == nil || res.Trace.Mixed {
+	if res, err := l.TraceOnce(now, "caller", "ams", route.Addr{}, nil); err != nil || res == nil || res.Trace.Mixed {
 		t.Error(res, err)
 	}
 }
@@ -32,13 +32,13 @@ func TestAOneOffTraceThatOutlastsItsOrderStillAnswers(t *testing.T) {
 	l.tray.probers = map[route.VP]*Prober{"ams": p}
 	var orders []probe.Order
 	for ; len(orders) < 2; now = now.Add(oneOffKept / 2) {
-		if _, err := l.TraceOnce(now, "caller", "ams", route.Addr{}); err != nil {
+		if _, err := l.TraceOnce(now, "caller", "ams", route.Addr{}, nil); err != nil {
 			t.Fatal(err)
 		}
 		orders = append(orders, l.orderOneOff(now, p, 300)...)
 	}
 	p.oneOffs.observe([]probe.Batch{{Results: []probe.Result{{Order: orders[0].ID, Trace: &route.Trace{}}}}})
-	if res, err := l.TraceOnce(now, "caller", "ams", route.Addr{}); err != nil || res == nil {
+	if res, err := l.TraceOnce(now, "caller", "ams", route.Addr{}, nil); err != nil || res == nil {
 		t.Error("the first order's result was ignored:", err)
 	}
 }
@@ -48,7 +48,7 @@ func TestOneOffTracesAreChargedTheProbesThatTheyTook(t *testing.T) {
 	l, p, probes := &Leader{}, &Prober{}, 0
 	l.tray.probers = map[route.VP]*Prober{"ams": p}
 	for now := start; now.Sub(start) < seconds*time.Second; now = now.Add(10 * time.Millisecond) {
-		if _, err := l.TraceOnce(now, "caller", "ams", route.Addr{}); err != nil {
+		if _, err := l.TraceOnce(now, "caller", "ams", route.Addr{}, nil); err != nil {
 			t.Fatal(err)
 		}
 		for _, o := range l.orderOneOff(now, p, budget) {

@@ -28,6 +28,8 @@ type Progress struct {
 	OneOff *probe.Result `cbor:"40,keyasint,omitempty"`
 	// Busy says that there is no room for one.
 	Busy bool `cbor:"41,keyasint,omitempty"`
+	// Unshaped says that the prober cannot send its packets.
+	Unshaped bool `cbor:"42,keyasint,omitempty"`
 }
 
 type requestedPath struct {

@@ -124,6 +124,11 @@ func (l *Leader) Deliver(r *Round, replies []probe.SyncReply) {
 		p := l.tray.probers[r.calls[i].VP]
 		// An exclusion may have come since they were made.
 		replies[i].Orders, p.orders = slices.DeleteFunc(append(p.orders, replies[i].Orders...), func(o probe.Order) bool { return l.tray.news.rules.Excludes(o.Dest) }), nil
+		for k := 0; k < len(replies[i].Orders) && l.tray.news.watchlist != nil; k++ {
+			if o := &replies[i].Orders[k]; o.Shape == nil {
+				o.Shape = l.tray.news.watchlist.Shape(o.Dest)
+			}
+		}
 	}
 }
 
@@ -153,7 +158,7 @@ func (l *Leader) admit(now Now, call *probe.SyncRequest, e *shard.Entry) probe.E
 			break
 		}
 		if !record.Has(b.ID()) {
-			e.Saves = append(e.Saves, shard.Save{VP: call.VP, Batch: b})
+			e.Saves = append(e.Saves, shard.Save{VP: call.VP, Batch: withoutOneOffs(b)})
 		}
 	}
 	if epoch == 0 {

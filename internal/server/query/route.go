@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -115,6 +116,9 @@ func (s *Service) GetRoute(ctx context.Context, req *api.GetRouteRequest) (*api.
 	res, err := askPath(a, routeOp, req, &pathQuestion{To: instant(req.GetAt())})
 	if err != nil {
 		return nil, err
+	}
+	if dest, err := wire.ParseAddr(res.GetDestination()); err == nil && req.GetAt() == nil {
+		s.store.Catalog(func(c *catalog.State) { res.Packets = wire.Packets(c.Watchlist().Shape(dest)) })
 	}
 	if res.AsOf = a.asOf(); req.GetAt() != nil && res.GetRoute() != nil {
 		err = s.addRoundsAt(ctx, res, min(instant(req.GetAt()), s.store.Now()))

@@ -33,6 +33,8 @@ type Network struct {
 	Orders atomic.Int64
 	// Withheld is what each prober says of the packets that wait in its host.
 	Withheld atomic.Int64
+	// Old has the probers leave out what they send, as those of release 0.4.0 do.
+	Old atomic.Bool
 	// Mute holds the vantage points whose probers call, but carry out no orders.
 	Mute sync.Map
 	// turns holds a lock for each vantage point, which its prober has from a call until the orders are carried out.
@@ -109,6 +111,9 @@ func (n *Network) serve(ctx context.Context, vp route.VP, line *link.Prober) {
 		defer n.turns[vp].Unlock()
 		req := holder.Request(time.Since(start))
 		req.Batches, req.InHand, req.Withheld = unsaved, &probe.InHand{}, int(n.Withheld.Load())
+		if !n.Old.Load() {
+			req.About.Packets = "icmp"
+		}
 		reply, err := line.Sync(ctx, &req)
 		if err != nil {
 			return

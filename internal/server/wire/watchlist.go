@@ -44,15 +44,21 @@ func ParseWatchlistRow(row *api.WatchlistRow) (r watchlist.Row, err error) {
 	} else if err := CheckLabels(map[string]string{r.Name: r.Value}); err != nil {
 		return r, err
 	}
-	if r.Interval = row.GetInterval().AsDuration(); r.Interval < shortestInterval || r.Interval > longestInterval {
+	if r.Interval = row.GetInterval().AsDuration(); row.GetInterval() != nil && (r.Interval < shortestInterval || r.Interval > longestInterval) {
 		return r, fmt.Errorf("an interval is from 10s to 1h, not %v", r.Interval)
 	}
-	return r, nil
+	if r.Shape, err = ParsePackets(row.GetPackets()); err == nil && r.Shape == nil && r.Interval == 0 {
+		err = errors.New("a row needs an interval, a protocol or a size")
+	}
+	return r, err
 }
 
 // WatchlistRow reverses ParseWatchlistRow.
 func WatchlistRow(r watchlist.Row) *api.WatchlistRow {
-	out := &api.WatchlistRow{Destinations: r.Name + "=" + r.Value, Interval: durationpb.New(r.Interval)}
+	out := &api.WatchlistRow{Destinations: r.Name + "=" + r.Value, Packets: Packets(r.Shape)}
+	if r.Interval != 0 {
+		out.Interval = durationpb.New(r.Interval)
+	}
 	if r.Prefix.IsValid() {
 		out.Destinations = r.Prefix.String()
 	}

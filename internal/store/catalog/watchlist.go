@@ -14,7 +14,7 @@ func (s *State) Watchlist() *watchlist.List { return s.watchlist }
 
 // WatchlistOf returns what that would be with other rows.
 func (s *State) WatchlistOf(rows []watchlist.Row) *watchlist.List {
-	if slices.Equal(rows, s.watchlist.Rows()) {
+	if slices.EqualFunc(rows, s.watchlist.Rows(), watchlist.Row.Equal) {
 		return s.watchlist
 	}
 	return watchlist.New(rows, maps.All(s.labels))

@@ -5,12 +5,14 @@ import (
 	"iter"
 	"maps"
 	"net/netip"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/gaissmai/bart"
 
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/target"
@@ -27,9 +29,14 @@ type Row struct {
 	Name   string       `cbor:"1,keyasint,omitempty"`
 	Value  string       `cbor:"2,keyasint,omitempty"`
 	Prefix netip.Prefix `cbor:"3,keyasint,omitzero"`
-	// Interval is the time within which each of their paths is traced again.
+	// Interval is the time within which each of their paths is traced again, or zero.
 	Interval time.Duration `cbor:"4,keyasint,omitempty"`
+	// Shape is nil for each prober's own.
+	Shape *packet.Shape `cbor:"5,keyasint,omitempty"`
 }
+
+// Equal reports whether two rows say the same.
+func (r Row) Equal(o Row) bool { return reflect.DeepEqual(r, o) }
 
 // Cost returns the probes a second that some paths take at an interval.
 func Cost(paths int, interval time.Duration) float64 {
@@ -130,4 +137,19 @@ func (l *List) Interval(dest route.Addr) (shortest time.Duration) {
 		}
 	}
 	return shortest
+}
+
+// Shape returns that of the first row which gives a destination one, or nil.
+func (l *List) Shape(dest route.Addr) *packet.Shape {
+	for _, i := range l.rowsOf(dest) {
+		if l.rows[i].Shape != nil {
+			return l.rows[i].Shape
+		}
+	}
+	return nil
+}
+
+// HasShapes reports whether any row gives one.
+func (l *List) HasShapes() bool {
+	return slices.ContainsFunc(l.Rows(), func(r Row) bool { return r.Shape != nil })
 }

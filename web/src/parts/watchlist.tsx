@@ -1,7 +1,7 @@
 // The destinations that are watched more closely than the rest, and what that costs.
 import { durationMs } from "@bufbuild/protobuf/wkt";
 import { api } from "../api";
-import { count, number, span } from "../format";
+import { count, number, packets, span } from "../format";
 import { useLive } from "../live";
 import type { Reservation } from "../messages";
 import { searchLink } from "../router";
@@ -46,6 +46,7 @@ export function Watchlist() {
                     plain: true,
                   },
                   { head: "Interval", cell: (row) => (row.interval ? span(durationMs(row.interval)) : "–"), class: "num" },
+                  { head: "Packets", cell: (row) => (row.packets ? packets(row.packets) : "–"), plain: true },
                   { head: "Paths", cell: (row) => number(row.paths), class: "num" },
                 ]}
               />

@@ -169,6 +169,7 @@ export function VantagePointTable({ rows, asOf }: { rows: VantagePoint[]; asOf?:
         { head: "Vantage point", cell: (vp) => <a href={searchLink(vantageText(vp.name))}>{vp.name}</a>, plain: true },
         { head: "State", cell: (vp) => <ProberState vp={vp} />, plain: true },
         { head: "Version", cell: (vp) => vp.version || "–", class: "wrap faint" },
+        { head: "Packets", cell: (vp) => vp.packets || "–" },
         { head: "Source", cell: (vp) => vp.sources.join(" ") || "–", class: "wrap" },
         { head: "Shard", cell: (vp) => vp.shard, class: "num" },
         { head: "Paths", cell: (vp) => number(vp.paths), class: "num" },

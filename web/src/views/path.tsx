@@ -2,7 +2,21 @@ import { timestampFromMs } from "@bufbuild/protobuf/wkt";
 import { ConnectError } from "@connectrpc/connect";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { api, explain } from "../api";
-import { ago, broken, ending, iso, millis, movedStates, period, stateName, states, when, whyStale, words } from "../format";
+import {
+  ago,
+  broken,
+  ending,
+  iso,
+  millis,
+  movedStates,
+  packets,
+  period,
+  stateName,
+  states,
+  when,
+  whyStale,
+  words,
+} from "../format";
 import { useLive } from "../live";
 import {
   Fate,
@@ -165,7 +179,8 @@ function standing(r: GetRouteResponse): string {
     stale +
     (r.route
       ? `${r.imported ? "Imported route, measured" : "Measured"} ${ago(r.route.measuredAt, r.asOf)}; ${r.checkedAt ? `last checked ${ago(r.checkedAt, r.asOf)}` : "not checked since"}.`
-      : "")
+      : "") +
+    (r.packets ? ` The watchlist has it probed with ${packets(r.packets)}.` : "")
   );
 }
 

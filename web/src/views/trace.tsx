@@ -2,7 +2,7 @@
 import { ConnectError } from "@connectrpc/connect";
 import { useRef, useState } from "preact/hooks";
 import { api } from "../api";
-import { asName, ending, when } from "../format";
+import { asName, ending, packets, when } from "../format";
 import { useLive, type Live } from "../live";
 import type { GetRouteResponse } from "../messages";
 import { Await } from "../parts/loading";
@@ -24,7 +24,12 @@ export function TraceView({ params }: { params: Params }) {
     const form = new FormData(event.currentTarget as HTMLFormElement);
     setAnswer({});
     const { signal } = (asking.current = new AbortController());
-    const req = { vantagePoint: String(form.get("from") ?? ""), destination: String(form.get("to")).trim() };
+    const own = { protocol: String(form.get("protocol")), port: Number(form.get("port")), size: Number(form.get("size")) };
+    const req = {
+      vantagePoint: String(form.get("from") ?? ""),
+      destination: String(form.get("to")).trim(),
+      packets: own.protocol || own.port || own.size ? own : undefined,
+    };
     history.replaceState(history.state, "", varied({ from: req.vantagePoint, to: req.destination })); // for Back to fill the form in
     api.trace(req, { signal, timeoutMs: traceTimeout }).then(
       (data) => signal.aborted || setAnswer({ data }),
@@ -41,6 +46,14 @@ export function TraceView({ params }: { params: Params }) {
         ))}
       </select>
       <input name="to" aria-label="Address" placeholder="Address" defaultValue={params.to} autocomplete="off" required />
+      <select name="protocol" aria-label="Protocol">
+        <option value="">usual protocol</option>
+        {["icmp", "udp", "tcp"].map((name) => (
+          <option key={name}>{name}</option>
+        ))}
+      </select>
+      <input name="port" aria-label="Port" placeholder="Port" type="number" min={1} max={65535} />
+      <input name="size" aria-label="Size in bytes" placeholder="Bytes" type="number" min={64} max={1500} />
       <button disabled={answer && !answer.data && !answer.error}>Trace</button>
     </form>
   );
@@ -77,9 +90,10 @@ function Traced({ res }: { res: GetRouteResponse }) {
         />
       )}
       <p class="note">
-        At {when(r.measuredAt)} UTC the route {ending(r)}.{" "}
+        At {when(r.measuredAt)} UTC the route {ending(r)}
+        {res.packets && `, by ${packets(res.packets)}`}.{" "}
         {res.oneOff ? (
-          "This path is not tracked, so it was not stored."
+          "This is no tracked path's own trace, so it was not stored."
         ) : (
           <a href={pathLink(res.vantagePoint, res.destination)}>Its history</a>
         )}

@@ -1,0 +1,44 @@
+package prober
+
+import (
+	"slices"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+func TestOtherPacketsDoNotVouchForThoseThatAPathIsTrackedBy(t *testing.T) {
+	for _, shape := range []*packet.Shape{{Protocol: packet.TCP, Port: 22}, {Size: 1450}} {
+		w := warmWorld(t)
+		w.answer = func(p packet.Probe) packet.Reply {
+			if p.Shape == shape && !p.Syn {
+				return along(path("A B C"))(p)
+			}
+			return along(path("A B C Z"))(p)
+		}
+		o := trace(path("A B C Z"))
+		o.Shape = shape
+		if got := w.measure(o).Route; !got.Equal(stopped("A B C", route.Dark)) || slices.ContainsFunc(w.sent, func(p sentProbe) bool { return p.Shape != shape || p.Syn }) {
+			t.Errorf("with %+v the route is %v, after %v", shape, got, w.sent)
+		}
+	}
+}
+
+func TestAOneOffTraceWithOtherPacketsSaysNothingOfTheTrackedPath(t *testing.T) {
+	w := warmWorld(t)
+	w.answer = func(p packet.Probe) packet.Reply {
+		if p.Shape != nil {
+			return along(stopped("A x", route.Unreachable))(p)
+		}
+		return along(path("A B"))(p)
+	}
+	w.measure(probe.Order{Kind: probe.Trace, OneOff: true, Shape: &packet.Shape{Protocol: packet.TCP, Port: 22}})
+	if len(w.core.refusals.byDest) > 0 || len(w.core.shapes) > 0 {
+		t.Errorf("it has left %v and %v", w.core.refusals.byDest, w.core.shapes)
+	}
+	if got := w.measure(trace(path("A B"))).Route; !got.Equal(path("A B")) {
+		t.Errorf("the path's own route is then %v", got)
+	}
+}
