@@ -42,6 +42,11 @@ func TestALinkThatFailsAgainAsItsDetoursEventEndsIsReportedWhole(t *testing.T) {
 	actOnSeeds(t, *seeds, "0 link 39 both 33 elect 25 none 13 link 31")
 }
 
+func TestALinkThatFailsAgainJustBeforeAnElectionIsReportedWhole(t *testing.T) {
+	t.Parallel()
+	actOnSeeds(t, 40, "0 link 39 both 33 none 6 link 1 elect 31")
+}
+
 func actOnSeeds(t *testing.T, n uint64, story string) {
 	for s := (setup{dests: 600, budget: 60, shards: 2}); s.plan.Seed < n; s.plan.Seed++ {
 		newWorld(t, s).act(story)

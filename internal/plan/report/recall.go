@@ -49,7 +49,8 @@ func (a *Account) recallPath(d routeset.Dest) {
 		if len(from.Hops) == 0 || len(route.Diff(from, a.v.Stored(d))) > 0 {
 			from = a.e.p.State.Before(a.e.Ledger(), a.v.VantagePoint, d)
 		}
-		if !a.e.Ledger().Spares(from, a.v.Stored(d)) {
+		// A trace from just before the round may have found the path still in place.
+		if stayed := measured < a.e.Began && from.Equal(a.v.Stored(d)); !stayed && !a.e.Ledger().Spares(from, a.v.Stored(d)) {
 			a.traced.Add(uint32(d))
 			a.v.Moved(d, scene.Former{By: a.e.Footprint, From: from})
 		}
@@ -73,7 +74,7 @@ func (e *Report) recallStranded() {
 		switch {
 		case i >= 0 && stack[i].From.Equal(s.V.Stored(s.Dest)):
 			s.V.Correct(s.Dest, i, s.from) // a ledger of format 1 does not have it
-		case i < 0 && (by != e.Footprint || !e.Status.Live()) && !slices.ContainsFunc(stack, func(was scene.Former) bool { return was.By.Status.Live() }):
+		case i < 0 && (by != e.Footprint || !e.Status.Live()):
 			s.V.Moved(s.Dest, scene.Former{By: by, From: s.from})
 		}
 	}
@@ -102,7 +103,7 @@ func (p *Books) recallArchived() {
 		by := p.scene.Past(&event.Event{ID: id, Round: l.Round, Status: event.Undone, FirstSeen: at, Began: at, Opened: at, Closed: at})
 		for _, s := range paths {
 			stack := s.V.Formers(s.Dest)
-			if !slices.ContainsFunc(stack, func(was scene.Former) bool { return was.By.ID == id || was.By.Status.Live() }) {
+			if !slices.ContainsFunc(stack, func(was scene.Former) bool { return was.By.ID == id }) {
 				s.V.Moved(s.Dest, scene.Former{By: by, From: s.from})
 			}
 		}

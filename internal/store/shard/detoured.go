@@ -19,38 +19,60 @@ type Displacement struct {
 	From route.Route
 }
 
-// Displaced visits the paths whose last decided change an event made. If that was undone, it also visits the moves of the
-// closed rounds that led up to it. It reads rows only for the changes of format 1.
+// Displaced visits the moves that have put each path where its last decided change left it, latest first. It goes back
+// no further than one that has settled. It reads rows only for the changes of format 1.
 func (s *State) Displaced(vp *VantagePoint, visit func(Displacement)) error {
 	for d := range routeset.Dests(&vp.courses.paths) {
-		c := vp.course(d)
-		decided := c.lastChange(len(c) - 1)
-		for decided > 0 && c[decided].fate == AwaitsFate {
-			decided = c.lastChange(decided - 1)
-		}
-		for i, first := decided, true; i > 0 && c[i].how.differs() && c[i].event != 0 && (first || c[i].closed != 0); first = false {
-			last := c[i]
-			if last.fate == Undo { // it came back to the round's detour from later events
-				i = 1 + slices.IndexFunc(c[1:], func(g leg) bool { return g.event == last.event && g.closed == last.closed })
-			}
-			// The routes between are routers converging.
-			for j := c.lastChange(i - 1); j > 0 && c[j].event == last.event && c[j].closed == last.closed; j = c.lastChange(i - 1) {
-				i = j
-			}
-			// It had gone home unseen from the detours of the rounds that ended before.
-			for began := c[i].began; i > 1 && (c[i-1].stale() || c[i-1].overlaid) && c[i-1].closed < began && c[i-1].closed != last.closed; {
-				i--
-			}
-			if first && !c[i-1].overlaid && c[c.lastChange(len(c)-1)].fate == AwaitsFate && len(route.Diff(c[i-1].route, c[len(c)-1].route)) == 0 {
-				break // it is back
-			}
-			if visit(Displacement{d, last.event, c[i-1].route}); first && !last.undone {
+		for _, m := range slices.Backward(vp.course(d).moves()) {
+			if visit(Displacement{d, m.to.event, m.from}); m.to.closed != 0 && !m.to.undone && !m.to.overlaid {
 				break
 			}
-			i = c.lastChange(i - 1)
 		}
 	}
 	return s.displaced1(vp, visit)
+}
+
+// shift is an event's move of a path from a route, as far as a leg.
+type shift struct {
+	from route.Route
+	to   *leg
+}
+
+// moves replays a course, and returns the moves that no trace has found taken back, oldest first.
+func (c course) moves() (stack []shift) {
+	for i := 1; i < len(c); i++ {
+		g := &c[i]
+		if g.how == refined {
+			continue
+		}
+		if back := slices.IndexFunc(stack, func(m shift) bool { return alike(m.from, g.route) }); back >= 0 {
+			stack = stack[:back]
+		} else if g.fate == Undo && g.event == 0 && len(stack) > 0 {
+			stack = stack[:len(stack)-1] // something else has changed its way back
+		}
+		own := slices.IndexFunc(stack, func(m shift) bool { return m.to.event == g.event })
+		switch {
+		case g.event == 0 && g.how == changed && (g.fate == Undo || g.fate == AwaitsFate):
+			// The earlier moves stand. The planner needs them to rule on a change that waits.
+		case !g.how.differs() || g.event == 0:
+			stack = nil
+		case own >= 0:
+			stack = append(stack[:own], shift{stack[own].from, g})
+		default:
+			// It had gone home unseen from the detours of the rounds that ended before.
+			from, n := c[i-1].route, len(stack)
+			for ; n > 0 && stack[n-1].to.lapsed(g); n-- {
+				from = stack[n-1].from
+			}
+			stack = append(stack[:n], shift{from, g})
+		}
+	}
+	return stack
+}
+
+// lapsed reports whether a leg is the detour of a round that was undone before a later leg began, and was not traced in between.
+func (g *leg) lapsed(later *leg) bool {
+	return (g.stale() || g.overlaid) && g.closed < later.began && g.closed != later.closed
 }
 
 // ImportedMove says that another tool found a path off a route, and that no trace of ours has found a further change.
