@@ -27,6 +27,8 @@ type Change struct {
 	// OldImported and OldOwnFlow are routeset.Set.Imported of the old route.
 	OldImported bool `cbor:"5,keyasint,omitempty"`
 	OldOwnFlow  bool `cbor:"6,keyasint,omitempty"`
+	// Settled is the event, if any, that reported this move and settled before it was traced.
+	Settled event.ID `cbor:"7,keyasint,omitempty"`
 }
 
 // FateKind is what triage made of a change.
@@ -113,7 +115,7 @@ func (u *undecided) live() []*waitingChange {
 }
 
 func (a *applier) change(vp *VantagePoint, d routeset.Dest, old *sample, trace route.Trace, zones []route.Zone) *Change {
-	c := &Change{Key: ChangeKey{vp.Name, d, trace.At}, Old: old.Route, New: trace.Route, Zones: zones}
+	c := &Change{Key: ChangeKey{vp.Name, d, trace.At}, Old: old.Route, New: trace.Route, Zones: zones, Settled: vp.settledMover(d, old, trace.Route)}
 	c.OldImported, c.OldOwnFlow = vp.Routes.Imported(d)
 	a.undecided.add(&waitingChange{c, a.adopt(vp, d, row{sample: sample{Trace: trace, fate: AwaitsFate}, beside: old})})
 	return c

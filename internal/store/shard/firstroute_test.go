@@ -50,5 +50,7 @@ func TestAFirstRouteThatIsRefusedIsInQuestionUntilItsEndIsHeardAgain(t *testing.
 	f.result(probe.Result{Dest: addr("x"), At: second(10), Trace: &route.Trace{Route: routetest.Ending("A B", route.Unreachable)}})
 	f.want(f.stalenesses("x"), "[suspected]")
 	f.check("x", 2, "B", 12)
+	f.want(f.stalenesses("x"), "[suspected]") // B would answer so at any distance
+	f.check("x", 1, "A", 13)
 	f.want(f.stalenesses("x"), "[fresh]")
 }

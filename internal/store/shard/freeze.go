@@ -138,6 +138,9 @@ func (a *applier) endSuspicions(l *EventLedger, acc *account, status event.Statu
 	}
 	unsure := acc.inDoubt()
 	unsure.Or(acc.Paths(ledger.InferredChanged))
+	if status == event.Settled {
+		unsure.AndNot(a.doubtUntraced(l, acc))
+	}
 	acc.vp.suspectAll(batchSuspicion{suspicion: suspicion{since: a.now, report: l.roundID()}, paths: unsure})
 }
 

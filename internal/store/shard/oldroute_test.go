@@ -76,6 +76,22 @@ func TestAnUndoneDetourThatWasTracedBeforeARoundIsNotItsNewRoute(t *testing.T) {
 	}
 }
 
+func TestACutAtARoundsSiteIsNeverAMeasuredOldRoute(t *testing.T) {
+	for want, stop := range map[string]route.Stop{"A B C x?": route.Unreachable, "A?": route.Reached} {
+		f := newFixture(t)
+		f.load("vp", "A B C x")
+		f.decide(Decisions{Fates: []Fate{{f.traceOf("x", route.Trace{Route: refused("A"), At: second(10)}).Change.Key, NotSpreading, 0}}})
+		f.traceOf("x", route.Trace{Route: refused("A"), At: second(95)})
+		e := f.open(1, 100, "B", f.moves(ledger.InferredChanged, "x"))
+		ways := detourOf("A B C u", "A E C u")
+		ways[0].Stop = stop
+		f.update(EventUpdate{ID: 1, Round: 1, Detours: ways})
+		if got := f.served(e); !strings.HasPrefix(got, "inferred_changed: "+want+" >") {
+			t.Errorf("got %s, want the old route %s", got, want)
+		}
+	}
+}
+
 func TestAnEarlierEventsUntracedDetourIsNotTheNextOnesNewRoute(t *testing.T) {
 	f, _ := failB(t)
 	f.undo(1, 1, 50)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -33,10 +34,16 @@ func (v *VantagePoint) doubtFirstSight(d routeset.Dest, c course, whole bool) {
 }
 
 // doubtFirstEnd questions the end of a path's first route if that loops or is refused, as routes do while routers converge.
-func (v *VantagePoint) doubtFirstEnd(d routeset.Dest, r route.Route, traced route.Time) {
-	if r.Stop == route.Loop || r.Stop == route.Unreachable {
-		v.suspect(d, r, suspicion{ttls: ttlSet(len(r.Hops)), since: traced, report: firstSight})
+// A router that began to refuse under the trace answers for every TTL beyond it, so only the hop before shows that it is so far away.
+func (a *applier) doubtFirstEnd(vp *VantagePoint, d routeset.Dest, r route.Route, traced route.Time) {
+	if r.Stop != route.Loop && r.Stop != route.Unreachable {
+		return
 	}
+	s := suspicion{ttls: ttlSet(len(r.Hops)), since: traced, report: firstSight}
+	if before := route.Trim(r.Hops[:max(len(r.Hops)-1, 0)]); len(before) > 0 && r.Stop == route.Unreachable && a.Follows(roster.ThirdVersion) {
+		s.ttls.Add(len(before))
+	}
+	vp.suspect(d, r, s)
 }
 
 // doubtEchoes questions the silences that a trace has filled with a hop which the route has elsewhere too.

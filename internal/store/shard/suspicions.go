@@ -321,7 +321,7 @@ func (v *VantagePoint) foldBatches(now route.Time) {
 
 func (v *VantagePoint) foldInto(kind roundID, now route.Time) {
 	old := func(b *batchSuspicion) bool {
-		return (b.report == kind || !b.report.awaitsReturn() && !kind.awaitsReturn()) && now.Sub(b.since) > lingerFor && !v.inRound(b.report)
+		return (b.report == kind || !b.report.awaitsReturn() && !kind.awaitsReturn()) && now.Sub(b.since) > lingerFor && !v.inRound(b.report) && !b.report.leftUntraced()
 	}
 	if !slices.ContainsFunc(v.suspicions.batches, old) {
 		return
