@@ -35,6 +35,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Withholding a small event's inferences](withheld-inferences.md)
 - [Claims and their evidence](claims-and-evidence.md)
 - [Telling a repair from a failure](undo-and-repair.md)
+- [Where a path was, after its event has gone](homes.md)
 - [What makes sites one cause](one-cause.md)
 
 ## The model, which was built and not merged

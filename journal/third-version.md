@@ -24,6 +24,9 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | Paths that are only presumed to be back after a window | `Aftermath.presumed` | It says that every path is back |
 | The [watchlist](watchlist.md) | The setting `watchlist` | It is refused, since a leader of 0.4.0 would not keep it |
 | A trace with other packets than its path's | Nothing: a leader takes one-off results out of a batch before it logs that | It is refused, since a leader of 0.4.0 would store it as the path's route |
+| The paths that a settled incident [never traced](homes.md) | A suspicion with the round -4 or -5, and `Change.Settled` | Their traces can make a second event |
+| Whether a settled event may be a fault | `Event.Outcome` | It is guessed from the leads |
+| The hop before a first route's refusal is in question, and a cut at a round's sites is no measured old route | Suspicions and proofs | Only the end is, and it may be |
 | How long a prober had been [quiet](bugs/gap-began-at-last-call.md) | `Quiet` in `Heard` and in `Stops` | A gap begins at the last call |
 
 ## Sent at any version
@@ -40,4 +43,5 @@ Release 0.4.0 passes over each of these, and none is in a log.
 | `Resumed` and `Began` in a server's account of itself | `status` does not say from when the cluster resumed |
 | `Shape` in an order, and `Packets` in a prober's account of itself | A prober of 0.4.0 sends its own packets. `status` says so, and `trace` refuses |
 | `Listed` in a sighting | One path alone makes no event |
+| `Homeless` in the pool's news | The next failure undoes the way back from a settled one |
 | `Withheld` in a prober's call, and a trail's `Last` | As before |

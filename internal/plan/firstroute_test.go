@@ -82,3 +82,37 @@ func TestImportsFromAnEarlierFailureMakeNoEventOfTheRepairAfterAnElection(t *tes
 		w.wantEvents(1)
 	}
 }
+
+func TestImportsOfADetourJustBeforeTheFailureMakeNoEventOfTheRepair(t *testing.T) {
+	t.Parallel()
+	for s := smallWorlds["imported"]; s.plan.Seed < 20; s.plan.Seed++ {
+		w := newWorld(t, s)
+		w.run(warmUp)
+		undo := w.reroute(everywhere, "w1", "d1 d2")
+		w.importMore(w.moment().Time.Add(-time.Hour))
+		w.run(time.Minute)
+		undo()
+		w.run(2 * time.Minute)
+		w.wantEvents(1)
+	}
+}
+
+// The detour had answered before the link was emptied, so the imports on it were at home.
+func TestAFailureOfADetourWithPathsOfItsOwnIsAnEventThoughAllFallBack(t *testing.T) {
+	play(t, setup{layout: forkWith("e1 e2", "d1 d2"), dests: 400}, func(w *world) {
+		w.run(warmUp)
+		undo := w.reroute(everywhere, "w1 w2", "d1 d2")
+		id := w.awaitEvent(10*second, 1)
+		w.run(time.Minute)
+		undo()
+		w.reroute(everywhere, "d1 d2", "w1 w2")
+		w.awaitStatus(30*second, id, event.Undone)
+		fall := w.awaitEvent(time.Minute, 2)
+		w.run(30 * second)
+		for p := range w.paths(func(p path) bool { return !west(p) }) {
+			if !w.state(fall, p).Reported() {
+				w.Fatalf("event %d lacks %v\n%s", fall, p, w)
+			}
+		}
+	})
+}

@@ -78,6 +78,7 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 			r.Tallies, m.tallied[e.ID] = append(r.Tallies, e.tally()), true
 		}
 	}
+	r.Third = p.term.State.Follows(roster.ThirdVersion)
 	if r.Upgraded = p.term.State.Follows(roster.SecondVersion); !r.Upgraded {
 		r.KeepToFirstVersion()
 	}
@@ -113,6 +114,7 @@ func (p *Planner) Hear(now route.Time, sent *pool.Report, news *pool.News) {
 		p.term.Outbox.Replies = append(p.term.Outbox.Replies, p.replyTo(q))
 		p.term.Pause()
 	}
+	p.scene.SetHomeless(news.Homeless)
 	for _, id := range news.Stirring {
 		if e := p.find(id); e != nil {
 			e.Stir(now)

@@ -142,3 +142,109 @@ func TestAnotherLinksFailureOntoAMendedOneStaysOpen(t *testing.T) {
 		w.awaitStatus(second, id, event.Open)
 	})
 }
+
+func TestAFailureSoonAfterTheRepairOfASettledOneIsAnEvent(t *testing.T) {
+	play(t, setup{dests: 200, budget: 30}, func(w *world) {
+		repair, failAgain := w.mendSettledFailure(event.HomeKeptFor)
+		failAgain()
+		w.awaitReach(30*second, w.awaitEvent(30*second, 3), west)
+		w.awaitStatus(time.Minute, repair, event.Settled)
+	})
+}
+
+// flipWest takes the west's paths from one way to another for good. The world judges proofs against its layout.
+func (w *world) flipWest(from, to string) {
+	w.restoreWays()
+	w.layout = func(p path) string { return strings.Replace(w.cfg.layout(p), "w1 w2", from, 1) }
+	w.reroute(west, from, to)
+}
+
+// settleWest has the west's link fail for a day, until every path has been traced.
+func (w *world) settleWest() {
+	w.run(warmUp)
+	w.flipWest("w1 w2", "d1 d2 d3")
+	id := w.awaitEvent(10*second, 1)
+	w.run(time.Minute)
+	w.now += event.HomeKeptFor
+	w.awaitStatus(4*time.Minute, id, event.Settled)
+	w.awaitTrueRoutes(20 * time.Minute)
+	w.run(time.Minute)
+}
+
+// Each way has no other paths, so nothing says which is home.
+func TestEveryFlipBetweenTwoLinksAfterADayOnOneIsAnEvent(t *testing.T) {
+	for _, elect := range []bool{false, true} {
+		t.Run(fmt.Sprint("elect ", elect), func(t *testing.T) {
+			play(t, setup{dests: 600, budget: 60, shards: 2}, func(w *world) {
+				w.settleWest()
+				ways := []string{"d1 d2 d3", "w1 w2"}
+				for i := range 4 {
+					w.flipWest(ways[i%2], ways[1-i%2])
+					w.awaitReach(30*second, w.awaitEvent(30*second, i+2), west)
+					if w.run(40 * second); elect {
+						w.electPool()
+						w.elect()
+					}
+					w.run(10 * second)
+					w.wantEvents(i + 2)
+				}
+			})
+		})
+	}
+}
+
+// The detour has paths of its own, so the move off it was no failure.
+func TestAFailureAfterAPlainRepairOfASettledOneIsUndoneByItsOwn(t *testing.T) {
+	layout := func(p path) string { return strings.Replace(fork(p), "e1 e2", "d1 d2 d3", 1) }
+	play(t, setup{layout: layout, dests: 200, budget: 30}, func(w *world) {
+		w.settleWest()
+		w.flipWest("d1 d2 d3", "w1 w2")
+		w.awaitEvent(30*second, 2)
+		w.run(2 * time.Minute)
+		w.flipWest("w1 w2", "d1 d2 d3")
+		id := w.awaitEvent(30*second, 3)
+		w.awaitReach(30*second, id, west)
+		w.run(time.Minute)
+		w.restoreWays()
+		w.awaitStatus(30*second, id, event.Undone)
+		w.run(time.Minute)
+		w.wantEvents(3)
+	})
+}
+
+func TestAnOutageThatSettlesWithPathsUntracedStaysOneEvent(t *testing.T) {
+	for _, elect := range []bool{false, true} {
+		t.Run(fmt.Sprint("elect ", elect), func(t *testing.T) {
+			play(t, setup{budget: 30}, func(w *world) {
+				w.run(warmUp)
+				w.reroute(everywhere, "w2", "drop")
+				id := w.awaitEvent(30*second, 1)
+				w.run(30 * second)
+				w.now += event.HomeKeptFor
+				w.awaitStatus(120*second, id, event.Settled)
+				if elect {
+					w.run(10 * second)
+					w.outage(time.Hour)
+					w.electPool()
+				}
+				w.run(120 * second)
+				w.wantEvents(1)
+			})
+		})
+	}
+}
+
+func TestACutOfPathsThatASettledRerouteNeverTracedIsAnEvent(t *testing.T) {
+	play(t, setup{budget: 30}, func(w *world) {
+		w.run(warmUp)
+		w.failWest()
+		id := w.awaitEvent(30*second, 1)
+		w.run(30 * second)
+		w.now += event.HomeKeptFor
+		w.awaitStatus(120*second, id, event.Settled)
+		w.run(60 * second)
+		w.wantEvents(1)
+		w.reroute(everywhere, "d2", "drop")
+		w.awaitEvent(30*second, 2)
+	})
+}

@@ -20,5 +20,5 @@ Not showing it would hide the failure of a link that planned work had moved the 
 
 **Cost.** A new catalog leader reads through the archive of events, one batch of a few milliseconds for each decision.
 
-**Still open.** The repair pages, and a failure within 30 minutes of it is its undo, as in 0.3.0. If the repair comes after a week, that lasts a day. [Several detours](settled-failure-several-detours.md) needed a further fix.
+**Left then, and [mended since](../homes.md).** A failure within 30 minutes of the repair was its undo, as in 0.3.0. If the repair comes after a week, it still is, for a day. [Several detours](settled-failure-several-detours.md) needed a further fix.
 The link's later failures settle after 30 minutes too, until a week has passed without one that long.

@@ -41,31 +41,48 @@ func (p *Pool) settled(now route.Time, f *file) bool {
 	return f.overdue.away >= enough/3 || f.overdue.probing >= event.HomeKeptFor
 }
 
-// Recall takes in events that were shown, in any order, and keeps those that settled by age.
+// settle closes an event whose routes are the new normal, and says for later pools what those are.
+func (p *Pool) settle(now route.Time, f *file) {
+	if f.close(now, event.Settled); !p.third || f.Background {
+		return
+	}
+	if f.Outcome = event.NoFault; f.cuts() || f.cause.Failed() && !f.Example.Old.Stop.Broken() {
+		f.Outcome = event.MayBeFault
+	}
+}
+
+// Recall takes in events that were shown, in any order, and keeps those that settled by age or as a way back.
 func (p *Pool) Recall(events ...*event.Event) {
 	for _, e := range events {
 		i, known := slices.BinarySearchFunc(p.lasted, e.ID, func(o *event.Event, id event.ID) int { return cmp.Compare(o.ID, id) })
-		if !known && e.Status == event.Settled && e.Opened != 0 && !e.Background && e.Closed.Sub(e.Began) >= event.SettleAfter {
+		if !known && e.Status == event.Settled && e.Opened != 0 && !e.Background && (e.Outcome != 0 || e.Closed.Sub(e.Began) >= event.SettleAfter) {
 			p.lasted = slices.Insert(p.lasted, i, e)
 		}
 	}
+}
+
+func mayBeFault(e *event.Event) bool {
+	return e.Outcome == event.MayBeFault || e.Outcome == 0 && (e.Closed.Sub(e.Began) >= event.HomeKeptFor || !mayBeDrawn(e))
 }
 
 // findWaysBack marks the events that undo a settled one. That may have been a failure or a planned move, so neither route is known to be home.
 func (p *Pool) findWaysBack(now route.Time) {
 	p.lasted = slices.DeleteFunc(p.lasted, func(e *event.Event) bool { return now.Sub(e.Closed) > SettledKept })
 	for _, f := range p.files {
-		f.wayBack = f.Status == event.Open && f.failure && slices.ContainsFunc(p.lasted, func(o *event.Event) bool {
-			return o.Began < f.Began && p.leadsBack(f, o) && (o.Closed.Sub(o.Began) >= event.HomeKeptFor || !mayBeDrawn(o))
-		})
+		if f.Status == event.Open && f.Round == 1 && !f.Background && !f.wayBack {
+			f.wayBack = slices.ContainsFunc(p.lasted, func(o *event.Event) bool { return o.Began < f.Began && p.leadsBack(f, o) })
+		}
 	}
 }
 
 // leadsBack reports whether an event undoes some of a settled one. That one's example shows only one of its detours,
-// so any way onto the hops that it left counts, until one of those has settled.
+// so any way onto the links that it emptied counts, until one of those has settled.
 func (p *Pool) leadsBack(f *file, out *event.Event) bool {
 	mended := func(e *event.Event) bool { return out.Began < e.Began && e.Closed < f.Began && rejoins(e.Example, out) }
-	return retraces(f.Example, out.Example) || rejoins(f.Example, out) && !slices.ContainsFunc(p.lasted, mended)
+	if retraces(f.Example, out.Example) {
+		return mayBeFault(out) || out.Closed.Sub(out.Began) >= event.HomeKeptFor && !slices.ContainsFunc(p.lasted, mended)
+	}
+	return mayBeFault(out) && rejoins(f.Example, out) && !slices.ContainsFunc(p.lasted, mended)
 }
 
 // rejoins reports whether a change got through by a hop that an event had left.
@@ -89,8 +106,13 @@ func joins(s event.Sighting, hop route.Addr, seenBy route.VP) bool {
 	return hop.Answers() && (!hop.Local() || seenBy == s.VP) && s.New.Crosses(hop) && !s.Old.Crosses(hop)
 }
 
-// mayBeDrawn reports whether an event took paths off several links, as a new link does. Release 0.3.0 settled failures as soon as those.
+// mayBeDrawn reports whether an event of an earlier release took paths off several links, as a new link does. Release 0.3.0 settled failures as soon as those.
 func mayBeDrawn(e *event.Event) bool {
 	apart := slices.ContainsFunc(e.Leads, func(l event.Lead) bool { return !e.Example.Old.Crosses(l.Hop) })
 	return apart && !e.Example.New.Stop.Broken() && (e.Cause.Kind != event.RouterCause || !e.Cause.Sure)
+}
+
+// reversed reports whether the paths of what may be a repair have gone back, and an event for that has had time to find them on its routes.
+func (p *Pool) reversed(now route.Time, f *file) bool {
+	return f.returns.over(now, p.answerable(f), false) && f.returns.backFor(now) >= lull
 }

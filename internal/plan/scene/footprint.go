@@ -53,6 +53,8 @@ type Footprint struct {
 	own, echoes int
 	echoesOf    route.Time
 
+	// homeless says that it may be the repair of an event that had settled, so that the way back from it may be a failure.
+	homeless bool
 	// hosted says that it was held back for another's repair.
 	hosted bool
 	// untraced are the paths that it reported when it was undone, and that have had no trace since it began.

@@ -97,14 +97,3 @@ func (e *Footprint) WasGuest(o Path, hop route.Addr) bool {
 		return host.Ledger().Account(o.V.VantagePoint).State(o.Dest).Reported()
 	})
 }
-
-// SawFirstRoute reports whether a path's first route was measured during the round.
-func (e *Footprint) SawFirstRoute(o Path) bool {
-	steps, _ := e.p.State.History(o.V.VantagePoint, o.Dest) // rows that cannot be read stop the server
-	return len(steps) > 0 && e.Began <= steps[0].Trace.At && (!e.over || steps[0].Trace.At <= e.Closed)
-}
-
-// KnowsNoHome reports whether a path is known only by an import that came during the round. However old that is, it may be of an earlier failure.
-func (e *Footprint) KnowsNoHome(c *Change) bool {
-	return c.Imported && c.V.ArrivedSince(c.Dest, e.Began)
-}

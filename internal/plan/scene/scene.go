@@ -133,3 +133,15 @@ func (p *Scene) Live() []*Footprint { return p.live }
 
 // Vantages returns them by their index.
 func (p *Scene) Vantages() []*Vantage { return p.vantages }
+
+// SetHomeless takes in the pool's word on which rounds may be repairs. A new pool takes a moment to find them again, so none is unset.
+func (p *Scene) SetHomeless(ids []event.ID) {
+	for _, id := range ids {
+		if e := p.Find(id); e != nil {
+			e.homeless = true
+		}
+	}
+}
+
+// Homeless reports whether the routes from before the round may be a failure's detours. No change is then a return from it.
+func (e *Footprint) Homeless() bool { return e.homeless }

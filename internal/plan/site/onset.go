@@ -152,7 +152,11 @@ func (q *Inquiry) detoured(a *report.Account, crossing *roaring.Bitmap, later fu
 			continue
 		}
 		if o.Report().TimesJoined(q.Cell.Hop) > 0 {
-			if untraced := o.Untraced(); q.anyCross(a, untraced, later) {
+			untraced := o.Untraced()
+			if o.Report().Homeless() {
+				untraced = o.Reported() // a trace that found one in place may have come after this site took it back
+			}
+			if q.anyCross(a, untraced, later) {
 				doubtful.Or(untraced)
 				continue
 			}

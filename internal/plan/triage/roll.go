@@ -147,7 +147,9 @@ func (p *Triage) drawCell(cell cause.Cell, call *pool.Call, own routeset.Dest) (
 			continue
 		}
 		r := o.V.Believed(o.Dest, buf[:0])
-		if ttl := scene.Telling(cell, r); ttl > 0 && p.books.Expected(o.V, o.Dest) {
+		if ttl := scene.Telling(cell, r); ttl > 0 && o.V.HasLeft(o.Dest, r) {
+			continue
+		} else if ttl > 0 && p.books.Expected(o.V, o.Dest) {
 			doubted++
 		} else if ttl > 0 {
 			if found++; (!c.Dark() || p.silenceAnswers(call, r, ttl)) && !p.spend.Barred().Contains(uint32(o.Dest)) && !slices.Contains(drawn, o) {

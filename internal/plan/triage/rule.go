@@ -117,6 +117,10 @@ func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 	if c.Taken || p.giveToBarrier(c) {
 		return
 	}
+	if c.settled != 0 {
+		c.Decide(shard.InEvent, c.settled)
+		return
+	}
 	if c.Imported {
 		real := slices.DeleteFunc(slices.Clone(c.Zones), func(z route.Zone) bool {
 			// One of many equal links is an exception at its branch too, but it is busy and has answered.

@@ -16,6 +16,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/plan/undo"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -88,6 +89,8 @@ type looseChange struct {
 	unsure bool
 	// hinted says that a hint led to it, and back that it takes back the path's last change.
 	hinted, back bool
+	// settled is the event, if any, that reported the move and settled before it was traced.
+	settled event.ID
 	// claimed says that an event has it for want of a better.
 	claimed bool
 	// faint says that it is only a silence of routers, which may have run out of replies.
@@ -106,7 +109,7 @@ func newChange(now route.Time, v *scene.Vantage, stored *shard.Change) *looseCha
 		Change: &scene.Change{
 			Path: scene.Path{V: v, Dest: stored.Key.Dest}, Key: stored.Key, Stored: stored.Key, Old: v.Unmuffled(stored), New: stored.New, Imported: stored.OldImported,
 		},
-		otherFlow: stored.OldImported && !stored.OldOwnFlow, due: now, decideBy: stored.Key.At.Add(decideAfter),
+		settled: stored.Settled, otherFlow: stored.OldImported && !stored.OldOwnFlow, due: now, decideBy: stored.Key.At.Add(decideAfter),
 	}
 }
 

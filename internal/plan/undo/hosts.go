@@ -25,7 +25,7 @@ type hosting struct {
 // hosts returns the open events that had long had a path elsewhere when this one began.
 func (a *looker) hosts(d routeset.Dest) (hosts []*scene.Footprint) {
 	for _, id := range a.v.Reporting(d) {
-		if o := a.e.p.scene.Find(id); o != nil && o.Opened != 0 && a.e.Began.Sub(o.Began) > term.Converging/2 && o.Ledger() != nil {
+		if o := a.e.p.scene.Find(id); o != nil && o.Opened != 0 && !o.Homeless() && a.e.Began.Sub(o.Began) > term.Converging/2 && o.Ledger() != nil {
 			hosts = append(hosts, o)
 		}
 	}

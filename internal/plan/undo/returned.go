@@ -21,6 +21,9 @@ func (p *Judge) Returned(now route.Time, c *scene.Change) *scene.Footprint {
 	}
 	stack := c.V.Formers(c.Dest)
 	for i, was := range slices.Backward(stack) {
+		if was.By.Homeless() {
+			return nil
+		}
 		exact := len(c.V.Zones(now, was.From, c.New)) == 0
 		// Once routers have converged, a route that breaks is news however much of the old way it has.
 		broke := c.New.Stop.Broken() && was.By.Over() && now.Sub(was.By.Closed) > term.Converging
@@ -61,17 +64,19 @@ func (p *Judge) Returned(now route.Time, c *scene.Change) *scene.Footprint {
 			}
 		}
 	}
-	// It is when a route was found that makes it a detour, and not who found it.
-	if i := slices.IndexFunc(p.scene.Ended(), func(e *scene.Footprint) bool { return p.foundOnDetour(e, c) }); i >= 0 {
-		return p.scene.Ended()[i]
+	for _, e := range slices.Concat(p.scene.Ended(), p.scene.Live()) {
+		if e.MayHaveLent(c) {
+			e.Stir(now)
+			return e
+		}
 	}
 	if c.Imported {
-		return p.importedDetour(now, c)
+		return nil
 	}
 	marks := sync.OnceValue(func() []cause.Mark { return c.MarksIn(route.Diff(c.Old, c.New)) })
 	for _, e := range slices.Concat(p.scene.Ended(), p.scene.Live()) {
 		ending := now.Sub(e.Stirred()) < term.Converging
-		if e.Over() && (e.Opened == 0 || p.scene.Find(e.ID) != nil) {
+		if e.Homeless() || e.Over() && (e.Opened == 0 || p.scene.Find(e.ID) != nil) {
 			continue // it was never shown to have moved anything, or has come again
 		}
 		if c.Old.Stop == route.Reached && e.Over() && e.OnlyCuts() {
@@ -139,30 +144,6 @@ func (p *Judge) failsDetour(c *scene.Change) bool {
 			return t.Includes(c.Dest) && !from.Crosses(t.Site.Cell.Hop) && t.Inquiry().Concerns(c) && a.Report().OnDetour(c.New)
 		})
 	})
-}
-
-// foundOnDetour reports whether a change takes a path off the detour of an undone event, on which it was first found.
-// Its usual route is not known, so the move is no news even if something else has moved it too.
-func (p *Judge) foundOnDetour(e *scene.Footprint, c *scene.Change) bool {
-	deserted := func(h route.Addr) bool {
-		// Each address family has its own detour.
-		return 8*e.TimesJoined(h) > e.Lessons() && !c.New.Crosses(h) && p.evidence.Heard(h) <= e.Closed.Add(term.Converging/4)
-	}
-	if !e.Over() || e.Opened == 0 || !e.Wide() || c.New.Stop.Broken() || !slices.ContainsFunc(c.Old.Hops, deserted) {
-		return false
-	}
-	return e.SawFirstRoute(c.Path) || e.KnowsNoHome(c) && e.Regained(c.Old, c.New)
-}
-
-// importedDetour returns the event, if any, that a change takes a path back from, whose first route was imported from its detour.
-func (p *Judge) importedDetour(now route.Time, c *scene.Change) *scene.Footprint {
-	for _, e := range slices.Concat(p.scene.Ended(), p.scene.Live()) {
-		if e.Opened != 0 && e.OffDetour(c) && e.Regained(c.Old, c.New) && !c.New.Stop.Broken() && (!e.Over() && e.KnowsNoHome(c) || e.SawFirstRoute(c.Path)) {
-			e.Stir(now)
-			return e
-		}
-	}
-	return nil
 }
 
 // keeps reports whether a change leaves a path that was traced for a live event on a part of its detour.

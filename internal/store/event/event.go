@@ -104,9 +104,22 @@ type Event struct {
 	Background bool `cbor:"26,keyasint,omitempty"`
 	// RepairUnseen says that it was undone as its paths took a way that avoids its place, so that its own fault may last.
 	RepairUnseen bool `cbor:"31,keyasint,omitempty"`
+	// Outcome is set as a shown incident settles by age, or as the way back from one that had.
+	Outcome Outcome `cbor:"40,keyasint,omitempty"`
 	// Evidence is the pool's note to its successor. Nobody else reads it.
 	Evidence []byte `cbor:"27,keyasint,omitempty"`
 }
+
+// Outcome says what a settled event has left as the new normal. The zero value says nothing.
+type Outcome uint8
+
+// The values are stored; add new ones at the end.
+const (
+	// MayBeFault events emptied links or cut paths off.
+	MayBeFault Outcome = iota + 1
+	// NoFault events did neither, like most repairs and new links.
+	NoFault
+)
 
 // Round is one time that an event happened and was undone.
 type Round struct {

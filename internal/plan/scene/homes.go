@@ -1,0 +1,46 @@
+package scene
+
+import (
+	"slices"
+
+	"changewatch.dev/changewatch/internal/plan/term"
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// A route that was first seen during a fault may be its detour, so the path's home is unknown. So may an import of any age,
+// which may be of an earlier failure.
+
+// SawFirstRoute reports whether a path's first route was measured during the round.
+func (e *Footprint) SawFirstRoute(o Path) bool {
+	steps, _ := e.p.State.History(o.V.VantagePoint, o.Dest) // rows that cannot be read stop the server
+	return len(steps) > 0 && e.Began <= steps[0].Trace.At && (!e.over || steps[0].Trace.At <= e.Closed)
+}
+
+// MayHaveLent reports whether a change takes its path off a route that may never have been more than the round's detour.
+func (e *Footprint) MayHaveLent(c *Change) bool {
+	if e.Opened == 0 || e.homeless || c.New.Stop.Broken() || !c.Imported && !e.over {
+		return false
+	}
+	// Each address family has its own detour.
+	deserted := e.over && e.wide && c.leaves(func(h route.Addr) bool {
+		return 8*e.joined[h] > e.lessons && e.p.evidence.Heard(h) <= e.Closed.Add(term.Converging/4)
+	})
+	returns := c.Imported && e.Regained(c.Old, c.New)
+	if !deserted && (!returns || !e.OffDetour(c)) {
+		return false
+	}
+	return returns && (deserted || !e.over) && (c.V.ArrivedSince(c.Dest, e.Began) || c.leaves(e.broughtIntoUse)) || e.SawFirstRoute(c.Path)
+}
+
+// broughtIntoUse reports whether a hop of the detours first answered when the round had emptied a link.
+// That link's own replies show that this leader was listening.
+func (e *Footprint) broughtIntoUse(hop route.Addr) bool {
+	return e.joined[hop] > e.left[hop] && slices.ContainsFunc(e.sites, func(q *Site) bool {
+		return q.Held > e.p.Start && q.Empty() && !e.p.evidence.HeardBefore(hop, q.Held)
+	})
+}
+
+// leaves reports whether a change takes its path off any of some hops.
+func (c *Change) leaves(picked func(route.Addr) bool) bool {
+	return slices.ContainsFunc(c.Old.Hops, func(h route.Addr) bool { return !c.New.Crosses(h) && picked(h) })
+}

@@ -1,0 +1,71 @@
+# Where a path was, after its event has gone
+
+A path's former routes were known only while the event that moved it was open, and only to the leader that saw it move.
+Five known issues were put down to that. Tracing each gave four causes, and the fifth had a cause of its own.
+
+## A new leader rebuilt another past than the old one had
+
+**How it showed.** A link and its detour failed and were mended. The link failed again, and an election followed within a second. The new round lacked paths in 20 of 40 seeds.
+
+**Cause.** A leader pushes a former route at each move, and pops it at each return. `Displaced` read the same course backwards, by other rules.
+It stopped at an open event, so an undone one below it was lost. And the planner refused an undone event's former route if the path had a live one.
+
+| Change | Seeds of 40 that fail |
+|---|---|
+| Before | 20 |
+| The course is replayed forwards, as the leader saw it | 8 |
+| Moves below an open event are kept too | 0 |
+
+**Wrong guess.** That a return in a course names its event. It names none, so the first replay took a return for a move, which `TestALinkAndItsDetourKeepTheirEvents…` caught.
+
+## Settling forgot the paths that were yet to be traced
+
+They are stored on routes that they have left. Their traces looked like a fresh failure, and a roll call drew more of them. That was known of outages, and was as true of reroutes.
+
+| Option | Verdict |
+|---|---|
+| Settle only when all are traced | A prober that is off, or a path that never answers, would hold the event open for good |
+| The pool drops sightings at a settled event's leads | It would hide a true failure of a hop that the event had only taken some paths from |
+| The planner keeps them in mind, as after an undo | Lost at the next election. Tracing a million paths takes hours |
+| **The shard's suspicion on each names the event** | Chosen. It is stored already, and ends with the path's first trace |
+
+Such a path is drawn for no roll call. Its first change is the settled event's, unless a live site takes it, or it breaks where that event cut nothing.
+The first version marked only inferred paths. One that a check has proved is as untraced, and three of those were enough for a second event.
+
+## The way back from a settled event was taken for home
+
+After a day on a detour, the repair is an event, and the next failure was its undo: an all-clear in place of a page.
+A planned move that lasts a day, followed by the new link's failure and repair, gives the very same traces.
+
+| Option | Verdict |
+|---|---|
+| Take such events for failure and repair in turn | It only moves the missed page to the planned move |
+| Settle the way back at once | Its untraced paths would be missing from the next failure |
+| Page when it is undone | It would still say "undone", and have old and new routes the wrong way round |
+| **It has no home: nothing is a return from it** | Chosen. The next failure is then a failure of its routes, which the planner knew how to find. It settles once that has its paths |
+
+The pool finds such events from the catalog, and tells the shards with each answer. All that is logged is whether a settled event emptied a link.
+Its sites would have said, but the archive drops them. If the way back left the detour's own paths in place, or ended a cut, it was plainly a repair, and the next failure is an ordinary one.
+
+**Cost.** Where neither link has other paths, every flip between them is an event for a week, with no all-clear. Before, one that came within 30 minutes was an undo, rightly or not.
+The repair of a settled failure still pages.
+
+## An import of a detour was believed because the detour had answered
+
+A site found from imports needs a hop that has answered and stopped. A failure's detour does just that, so its repair made an event of old imports that lay on it.
+Replies from after a link was emptied no longer vouch for an import. Each shard keeps when a hop first answered, for four bytes a hop.
+One rule, `MayHaveLent`, now speaks for all first routes, found or imported, where there were three.
+
+Distrusting every import on a detour was weighed again. If a link is drained and its detour then fails, all paths fall back, and the detour's own would go unreported. A test guards that.
+
+**Left.** A leader that began after the failure has no such times, and knows only which imports arrived during the event.
+
+## A first route that was no detour
+
+`cold-start-wrong-current` was said to be of detours. Both seeds that still showed it were a first trace of 3 to 8 s, under which a router began to refuse the path.
+The trace then has that router twice. A second look at the end cannot show that, since a refusing router answers for every TTL beyond it. The hop before is now asked too, at one probe for each refused first route.
+
+## A cut as an old route
+
+On drawn seed 61015, a path was cut off 100 s before the round that reported it, with no event of its own. The cut was served as its measured old route.
+A cut at a round's own sites is now the move if that round cuts paths off, and is otherwise a prediction.
