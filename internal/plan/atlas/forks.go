@@ -15,9 +15,7 @@ type Fork struct {
 	Later []route.Addr `cbor:"2,keyasint,omitempty"`
 	// VP is the vantage point that saw it. Its local addresses mean nothing at any other.
 	VP route.VP `cbor:"3,keyasint,omitempty"`
-	// Gone holds hops that the packets of one of its paths have ceased to take. They stay gone there, whatever others see, until it finds them in a fork again.
-	Gone []route.Addr `cbor:"4,keyasint,omitempty"`
-	// Lost holds those that a second of its paths has lost too.
+	// Lost holds hops that the packets of two of its paths have ceased to take. They stay lost there, whatever others see, until it finds them in a fork again.
 	Lost []route.Addr `cbor:"5,keyasint,omitempty"`
 	// Level holds hops at which a fork's ways meet again, and have proved to be equally long.
 	Level []route.Addr `cbor:"6,keyasint,omitempty"`
@@ -79,7 +77,7 @@ func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 			f.hops[key], news = forkHop{first, now}, true
 		}
 	}
-	for _, h := range slices.Concat(fork.Gone, fork.Lost) {
+	for _, h := range fork.Lost {
 		f.lost[forkKey{h, fork.VP}] = now
 	}
 	for _, h := range fork.Level {
@@ -87,7 +85,7 @@ func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 			f.level[key], news = now, true
 		}
 	}
-	return news || len(fork.Gone)+len(fork.Lost) > 0
+	return news || len(fork.Lost) > 0
 }
 
 // Forget drops what was learnt longer ago than a time, since it may have been wrong, or have ceased to be true.

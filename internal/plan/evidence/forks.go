@@ -47,6 +47,11 @@ func (v *View) WeighForks(now route.Time, d routeset.Dest, r route.Route, signs 
 	next(now)
 }
 
+// TestFork learns the balancer, if it is one, that has made two hops answer a path at one TTL.
+func (v *View) TestFork(now route.Time, d routeset.Dest, r route.Route, ttl int, other route.Addr) {
+	v.WeighForks(now, d, r, []forkSign{{ttl, []route.Addr{r.At(ttl), other}}}, func(route.Time) {})
+}
+
 // SendBurst checks one TTL of a path many times at once. Done gets those who answered, in the order of the probes.
 // A link that blinks changes the replies two or three times as well, so after such a burst only a second one counts.
 func (v *View) SendBurst(d routeset.Dest, ttl int, done func(route.Time, []route.Addr)) {
@@ -106,8 +111,5 @@ func (p *Reader) TakeFork(now route.Time, fork atlas.Fork) bool {
 		}
 	}
 	p.ways.note(now, fork)
-	for _, hop := range fork.Gone {
-		p.Decisions.Unvarying = append(p.Decisions.Unvarying, seenHop(fork.VP, hop))
-	}
 	return news
 }

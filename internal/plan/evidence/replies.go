@@ -11,16 +11,55 @@ import (
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
-// Differs reports whether a check contradicts a route: by another hop or manner, or by silence right to its end.
-func (p *Reader) Differs(r route.Route, f *shard.Finding) bool {
+// Reading is what a check says of a route.
+type Reading uint8
+
+const (
+	// Inconclusive proves nothing: a lost result, a silence that a ration explains, or a balancer's other way.
+	Inconclusive Reading = iota
+	// OnRoute is the reply that the route expects at the TTL which was answered.
+	OnRoute
+	// OffRoute is another hop or manner, or silence right to the route's end.
+	OffRoute
+)
+
+// Read holds a check, which is nil if it was lost, against a route.
+func (p *Reader) Read(r route.Route, f *shard.Finding) Reading {
 	if f == nil {
-		return false
+		return Inconclusive
 	}
 	ttl, reply := int(f.Result.TTL), f.Result.Hop
-	if !reply.Answers() {
-		return f.Result.Unanswered == uint8(len(spend.TTLs{})) && !p.spend.Pacer.Rations(p.Router(r.At(ttl)))
+	switch want := r.Expect(ttl); {
+	case !reply.Answers():
+		if f.Result.Unanswered < uint8(len(spend.TTLs{})) || p.spend.Pacer.Rations(p.Router(r.At(ttl))) {
+			return Inconclusive
+		}
+	case f.Result.Belies(r):
+	case reply == want:
+		return OnRoute
+	case !want.Answers() || p.OtherWay(r, f):
+		return Inconclusive
 	}
-	return f.Result.Belies(r) || r.Expect(ttl).Answers() && reply != r.Expect(ttl) && !p.forks.At(f.VP.Name).Explain(r, ttl, reply)
+	return OffRoute
+}
+
+// Differs reports whether a check is off a route.
+func (p *Reader) Differs(r route.Route, f *shard.Finding) bool { return p.Read(r, f) == OffRoute }
+
+// OtherWay reports whether a balancer explains a reply that a route does not expect.
+func (p *Reader) OtherWay(r route.Route, f *shard.Finding) bool {
+	ttl, reply := int(f.Result.TTL), f.Result.Hop
+	hop, forks := r.At(ttl), p.forks.At(f.VP.Name)
+	if reply == r.Expect(ttl) || !r.Crosses(reply) && hop.Answers() && p.Atlas.AS(hop) != p.Atlas.AS(reply) {
+		return false // a balancer's ways stay inside its AS
+	}
+	return forks.Explain(r, ttl, reply) || p.varies(f.VP, hop) && p.varies(f.VP, reply)
+}
+
+// varies reports whether a hop is on a balancer's way. The shard remembers that for longer than a leader lasts.
+func (p *Reader) varies(vp *shard.VantagePoint, hop route.Addr) bool {
+	forks := p.forks.At(vp.Name)
+	return forks.Has(hop) || p.State.VariesAt(vp, hop) && !forks.Lost(hop)
 }
 
 // SilenceTells reports whether a path that is silent from a TTL on, at a time, can be taken to be cut off.

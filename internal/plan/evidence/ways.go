@@ -43,7 +43,7 @@ func (w ways) note(now route.Time, fork atlas.Fork) {
 	for _, hop := range slices.Concat(fork.First, fork.Later) {
 		delete(w.gone, seenHop(fork.VP, hop))
 	}
-	for _, hop := range fork.Gone {
+	for _, hop := range fork.Lost {
 		w.gone[seenHop(fork.VP, hop)] = now
 	}
 }
@@ -70,31 +70,27 @@ func (w ways) noteTest(now route.Time, v *View, hop route.Addr) {
 	w.tested[seenHop(v.Name, hop)], w.testedAt[shard.SeenHop{VP: v.Name, Hop: hop}] = now, now
 }
 
-// TestWay follows up a check whose reply was put down to a balancer, or would have been until the hop was given up elsewhere.
-// The shard may know of one that this planner has not learnt.
+// TestWay follows up a check whose reply was put down to a balancer.
 func (v *View) TestWay(now route.Time, f *shard.Finding, r route.Route) {
-	ttl, reply := int(f.Result.TTL), f.Result.Hop
+	ttl := int(f.Result.TTL)
 	hop, forks := r.At(ttl), v.Forks()
-	if !hop.Answers() || !reply.Answers() || reply == hop || ttl == len(r.Hops) || v.p.State.Lost(v.VantagePoint, hop) {
+	// The tests that have begun go first, and this hop stays due.
+	if !hop.Answers() || ttl == len(r.Hops) || !v.p.OtherWay(r, f) || v.TestsFull(now) || !v.WayDue(now, hop) {
 		return
 	}
-	// The tests that have begun go first. This hop stays due.
-	if v.TestsFull(now) {
-		return
-	}
-	if (f.Verdict == shard.Unknown || forks.Explain(r, ttl, reply) || v.WayGone(hop)) && v.WayDue(now, hop) {
-		v.p.ways.noteTest(now, v, hop)
-		v.p.seekWay(viewPath{v, f.Dest}, ttl, hop, func(now route.Time, steady bool) {
-			if joins := forks.Joins(r, ttl); steady && !forks.Varies(r, ttl) && len(joins) > 0 && !slices.Contains(joins, route.Silent) {
-				v.LearnFork(now, atlas.Fork{Level: joins}) // or the replies would waver
-				v.TraceSoon(now, spend.Suspect{Dest: f.Dest, TTL: ttl}, route.Silent)
-				return
-			}
-			v.LearnFork(now, atlas.Fork{Gone: []route.Addr{hop}})
-			v.TraceLater(spend.Suspect{Dest: f.Dest, TTL: ttl})
+	v.p.ways.noteTest(now, v, hop)
+	v.p.seekWay(viewPath{v, f.Dest}, ttl, hop, func(now route.Time, steady bool) {
+		s := spend.Suspect{Dest: f.Dest, TTL: ttl}
+		if joins := forks.Joins(r, ttl); steady && !forks.Varies(r, ttl) && len(joins) > 0 && !slices.Contains(joins, route.Silent) {
+			v.LearnFork(now, atlas.Fork{Level: joins}) // or the replies would waver
+			v.TraceSoon(now, s, route.Silent)
+			return
+		}
+		// One path may be a stale import, or have been moved. That says nothing of the balancer.
+		if v.TraceLater(s); v.p.varies(v.VantagePoint, hop) {
 			v.loseWay(now, f.Dest, r.At(ttl-1), hop)
-		})
-	}
+		}
+	})
 }
 
 // loseWay has the shard doubt all of a vantage point's routes through a way, if a second of its paths has lost it too.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/plan/evidence"
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/spend"
@@ -29,12 +30,29 @@ type roll struct {
 
 type rollCell struct {
 	// unasked is a random draw of its paths.
-	unasked            []scene.Path
-	waiting, repeating int
+	unasked []scene.Path
+	// unrepeated are the first samples that have moved, until they are asked again.
+	unrepeated                   []sample
+	waiting, repeating, repeated int
+	// tested says that a sample which wavered has been put to the test of a balancer.
+	tested bool
 }
 
-// repeated is how many of the samples that have moved are asked again, where some have stayed.
+// sample is a path's reply at a TTL.
+type sample struct {
+	scene.Path
+	was   route.Route
+	ttl   int
+	reply route.Addr
+	// otherWay says that a known balancer explains it.
+	otherWay, refused bool
+}
+
+// repeated is how many of the samples that have moved are asked again.
 const repeated = 4
+
+// fairRoll samples from all shards together miss a rate of a quarter once in a thousand calls.
+const fairRoll = 24
 
 // CallRoll begins the shard's part in a roll call.
 func (p *Triage) CallRoll(now route.Time, call *pool.Call) {
@@ -86,7 +104,7 @@ func (p *Triage) CallRoll(now route.Time, call *pool.Call) {
 			}
 		}
 	}
-	r.check()
+	p.reviewRoll(r)
 }
 
 // judges reports whether a path is one by which a call's cell is judged: in it, and in none of the narrower ones.
@@ -120,13 +138,10 @@ func (p *Triage) countTraced(r *roll, i, doubted int) {
 		return
 	}
 	got.Paths, got.Count.Moved = got.Paths+n, int32(min(n, term.RollDraw))
-	// They take the place of the first samples, which would have been repeated to rule out a balancer.
-	if r.call.MayWaver && n >= repeated {
-		for _, o := range traced[n-repeated:] {
-			if ttl := scene.Telling(cell, o.Old); ttl > 0 && o.New.Expect(ttl) != o.Old.Expect(ttl) {
-				p.askAgain(r, i, o.Path, o.Old, ttl, o.New.Expect(ttl))
-				p.askAgain(r, i, o.Path, o.Old, ttl, o.New.Expect(ttl))
-			}
+	// They take the place of the first samples.
+	for _, o := range term.Newest(traced, repeated) {
+		if ttl := scene.Telling(cell, o.Old); ttl > 0 && o.New.Expect(ttl) != o.Old.Expect(ttl) {
+			r.cells[i].unrepeated = append(r.cells[i].unrepeated, sample{Path: o.Path, was: o.Old, ttl: ttl, reply: o.New.Expect(ttl)})
 		}
 	}
 }
@@ -170,7 +185,6 @@ func (p *Triage) silenceAnswers(call *pool.Call, r route.Route, ttl int) bool {
 // askRoll sends n more of a cell's samples.
 func (p *Triage) askRoll(now route.Time, r *roll, i, n int) {
 	cell, state, count := r.call.Cells[i], &r.cells[i], &r.answer.Rolls[i].Count
-	c := &r.call.Change
 	for ; n > 0 && len(state.unasked) > 0; n-- {
 		o := term.Pop(&state.unasked)
 		was := o.V.Believed(o.Dest, nil)
@@ -182,38 +196,78 @@ func (p *Triage) askRoll(now route.Time, r *roll, i, n int) {
 		r.spent[o.V.Index]++
 		state.waiting++
 		p.spend.Pacer.Book(now, p.Router(was.At(ttl)), 1, p.spend.EvenRate())
-		r.send(i, o.V, spend.CheckTask(o.Dest, spend.Onward(was, ttl), probe.Triage, func(now route.Time, f *shard.Finding) {
-			switch state.waiting--; {
-			case f == nil:
-			case f.Result.Hop != was.Expect(int(f.Result.TTL)) && (o.V.Excused(o.Dest, was, was.At(ttl), f.Result.Hop) || cell.Past && o.V.Excused(o.Dest, was, cell.Hop, f.Result.Hop)):
-				r.answer.Rolls[i].Excused++
-			case f.Result.Hop.Answers() && f.Result.Hop != was.Expect(int(f.Result.TTL)) && (!was.Crosses(f.Result.Hop) || !o.V.Forks().Explain(was, ttl, f.Result.Hop)),
-				c.New.Stop.Broken() && p.evidence.Differs(was, f) && (f.Result.Hop.Answers() || was.Stop == route.Reached || c.Dark() && p.silenceAnswers(r.call, was, ttl)):
-				if o.V.Lone(o.Dest, was.At(ttl)) {
-					r.answer.Rolls[i].Lone++
-				}
-				if !f.Result.Hop.Answers() && p.State.Follows(roster.SecondVersion) {
-					r.answer.Rolls[i].Silent++
-				}
-				// In a black hole, a path that goes on by another way has been moved by something else.
-				if count.Add(!cell.Past || !c.Dark() || !f.Result.Hop.Answers() || f.Result.Hop == cell.Hop); r.call.MayWaver && (count.Moved <= 2 || count.Moved <= repeated && count.Stayed > 0) {
-					p.askAgain(r, i, o, was, int(f.Result.TTL), f.Result.Hop)
-					if count.Stayed > 0 || count.Moved == 1 && len(state.unasked) > 0 {
-						p.askAgain(r, i, o, was, int(f.Result.TTL), f.Result.Hop)
-					}
-				}
-			case f.Result.Hop.Answers() && (int(f.Result.TTL) == ttl || c.Dark() || int(f.Result.TTL) == ttl+1 && bypassed(c, cell)):
-				count.Add(false)
-			case f.Result.Hop.Answers() && !cell.Past:
-				r.answer.Rolls[i].Mute++
+		r.send(r.atCut(i), o.V, spend.CheckTask(o.Dest, spend.Onward(was, ttl), probe.Triage, func(now route.Time, f *shard.Finding) {
+			if state.waiting--; f != nil {
+				p.countSample(r, i, o, was, ttl, f)
 			}
-			r.answer.Rolls[i].Heard = p.evidence.Heard(cell.Hop)
 			if now.Sub(r.began) < pool.CallLife*2/3 {
 				p.pressRoll(now, r)
 			}
-			r.check()
+			p.reviewRoll(r)
 		}))
 	}
+}
+
+// countSample takes in the check of a path that was first asked at a TTL.
+func (p *Triage) countSample(r *roll, i int, o scene.Path, was route.Route, ttl int, f *shard.Finding) {
+	cell, state, got, c := r.call.Cells[i], &r.cells[i], &r.answer.Rolls[i], &r.call.Change
+	s := sample{o, was, int(f.Result.TTL), f.Result.Hop, p.evidence.OtherWay(was, f), f.Result.Manner == probe.Refused}
+	answered, expected := s.reply.Answers(), s.reply == was.Expect(s.ttl)
+	moved := s.otherWay || p.evidence.Read(was, f) == evidence.OffRoute
+	if expected || !answered { // a refusal or a silence is like the change only if that broke off
+		moved = moved && c.New.Stop.Broken() && (answered || was.Stop == route.Reached || c.Dark() && p.silenceAnswers(r.call, was, ttl))
+	}
+	switch {
+	case !expected && !s.otherWay && (o.V.Excused(o.Dest, was, was.At(ttl), s.reply) || cell.Past && o.V.Excused(o.Dest, was, cell.Hop, s.reply)):
+		got.Excused++
+	case moved && answered && cell.Past && c.Dark() && s.reply != cell.Hop:
+		got.Count.Add(false) // a path that gets past a black hole by another way has been moved by something else
+	case moved:
+		if got.Count.Add(true); s.otherWay {
+			got.Aside++
+		} else if o.V.Lone(o.Dest, was.At(ttl)) {
+			got.Lone++
+		}
+		if !answered && p.State.Follows(roster.SecondVersion) {
+			got.Silent++
+		}
+		if got.Count.Moved <= repeated {
+			state.unrepeated = append(state.unrepeated, s)
+		}
+	case answered && (s.ttl == ttl || c.Dark() || s.ttl == ttl+1 && bypassed(c, cell)):
+		got.Count.Add(false)
+	case answered && !cell.Past:
+		got.Mute++
+	}
+}
+
+// reviewRoll doubts the moves at each hop that is still in use, since a balancer or a ration would explain them.
+func (p *Triage) reviewRoll(r *roll) {
+	for i, cell := range r.call.Cells {
+		state, got := &r.cells[i], &r.answer.Rolls[i]
+		got.Heard = p.evidence.Heard(cell.Hop)
+		inUse := got.Count.Stayed > 0 || !cell.Past && got.Heard > r.call.Change.At
+		if inUse && got.Aside > 0 { // it would otherwise be sampled on as if it had moved
+			got.Count.Moved, got.Count.Stayed, got.Aside = got.Count.Moved-got.Aside, got.Count.Stayed+got.Aside, 0
+			state.unrepeated = slices.DeleteFunc(state.unrepeated, func(s sample) bool { return s.otherWay })
+		}
+		// A hop's cells are judged together, so the wide one speaks for those that no path has stayed in.
+		doubted := 0
+		switch {
+		case got.Count.Stayed > 0:
+			doubted = repeated
+		case r.call.MayWaver || inUse && cell.Wide():
+			doubted = repeated / 2
+		}
+		for len(state.unrepeated) > 0 && state.repeated < doubted {
+			if s := term.Pop(&state.unrepeated); r.call.MayWaver || s.reply.Answers() && !s.refused {
+				state.repeated++
+				p.askAgain(r, i, s)
+				p.askAgain(r, i, s)
+			}
+		}
+	}
+	r.news, r.answer.Done = true, !slices.ContainsFunc(r.cells, func(c rollCell) bool { return c.waiting+c.repeating > 0 })
 }
 
 // bypassed reports whether a change took its path away from the router of a cell's hop, and not just onto another of
@@ -240,34 +294,43 @@ func (p *Triage) pressRoll(now route.Time, r *roll) {
 		if 3*worth[i] < best {
 			want = 0
 		}
+		// A few stays do not clear a wide cell, and a narrow one would be taken for the cause.
+		if rate := got.Count.Rate(1, 1); best > 0 && r.call.Cells[i].Wide() && float64(got.Paths)*rate*rate > best {
+			want = max(want, min(fairRoll/p.Shards, term.RollDraw))
+		}
 		p.askRoll(now, r, i, max(want, 1)-got.Count.Total()-got.Excused-r.cells[i].waiting)
 	}
 }
 
 // askAgain repeats a sample that had moved. If the old hop answers now, a router is balancing packet by packet,
 // or had only run out of replies.
-func (p *Triage) askAgain(r *roll, i int, o scene.Path, was route.Route, ttl int, next route.Addr) {
-	at, old := spend.TTLs{uint8(ttl)}, was.Expect(ttl)
-	if !next.Answers() {
+func (p *Triage) askAgain(r *roll, i int, s sample) {
+	at, state, got := spend.TTLs{uint8(s.ttl)}, &r.cells[i], &r.answer.Rolls[i]
+	if !s.reply.Answers() {
 		at[1] = at[0]
 	}
-	r.cells[i].repeating++
-	r.send(i, o.V, spend.CheckTask(o.Dest, at, probe.Triage, func(_ route.Time, f *shard.Finding) {
-		switch r.cells[i].repeating--; {
+	state.repeating++
+	r.send(s.reply.Answers() || r.atCut(i), s.V, spend.CheckTask(s.Dest, at, probe.Triage, func(now route.Time, f *shard.Finding) {
+		switch state.repeating--; {
 		case f == nil:
-		case f.Result.Hop == next:
-			r.answer.Rolls[i].Steady++
-		case f.Result.Hop == old || f.Result.Hop.Answers() && !r.call.Change.New.Stop.Broken():
-			r.answer.Rolls[i].Wavered++
+		case f.Result.Hop == s.reply:
+			got.Steady++
+		case f.Result.Hop == s.was.Expect(s.ttl):
+			if got.Wavered++; s.reply.Answers() && !state.tested {
+				state.tested = true
+				s.V.TestFork(now, s.Dest, s.was, s.ttl, s.reply)
+			}
+		case f.Result.Hop.Answers() && r.call.MayWaver && !r.call.Change.New.Stop.Broken():
+			got.Wavered++
 		}
-		r.check()
+		p.reviewRoll(r)
 	}))
 }
 
 // send queues a check for a cell, for as long as its result would come in time.
 // In a black hole there may be probes for only a few, so those of the place where the path was cut go first.
-func (r *roll) send(i int, v *scene.Vantage, t spend.Task) {
-	if t.Lapses, t.Ahead = r.began.Add(pool.CallLife), r.atCut(i); r.call.Change.Breaks() {
+func (r *roll) send(ahead bool, v *scene.Vantage, t spend.Task) {
+	if t.Lapses, t.Ahead = r.began.Add(pool.CallLife), ahead; r.call.Change.Breaks() {
 		t.Lapses = t.Lapses.Add(-darkWait)
 	}
 	v.Urge(t)
@@ -277,10 +340,6 @@ func (r *roll) send(i int, v *scene.Vantage, t spend.Task) {
 func (r *roll) atCut(i int) bool {
 	cell := r.call.Cells[i]
 	return r.call.Change.Breaks() && cell.Wide() && (cell.Past || cell.Hop == r.call.Cells[0].Hop)
-}
-
-func (r *roll) check() {
-	r.news, r.answer.Done = true, !slices.ContainsFunc(r.cells, func(c rollCell) bool { return c.waiting+c.repeating > 0 })
 }
 
 // AnswerRolls adds the answers that have changed to a report.

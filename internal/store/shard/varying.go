@@ -17,11 +17,13 @@ type SeenHop struct {
 
 func (h SeenHop) compare(o SeenHop) int { return cmp.Or(h.Hop.Compare(o.Hop), cmp.Compare(h.VP, o.VP)) }
 
-// variesAt is like Varies, but knows the local addresses of one vantage point too.
+// VariesAt is like Varies, but knows one vantage point's local addresses and lost ways too.
+func (s *State) VariesAt(vp *VantagePoint, hop route.Addr) bool {
+	return (s.Varies(hop) || hop.Local() && s.varying[SeenHop{vp.Name, hop}] > s.now) && !s.Lost(vp, hop)
+}
+
 func (s *State) variesAt(vp *VantagePoint) func(route.Addr) bool {
-	return func(hop route.Addr) bool {
-		return (s.Varies(hop) || hop.Local() && s.varying[SeenHop{vp.Name, hop}] > s.now) && !s.Lost(vp, hop)
-	}
+	return func(hop route.Addr) bool { return s.VariesAt(vp, hop) }
 }
 
 // otherWay reports whether a reply is another of a balancer's choices, or a later hop that a longer or shorter branch has shifted.
