@@ -43,7 +43,8 @@ func (s *Scorer) replay(result *Result, all *network.Log) []int {
 	cores.Each(len(s.vps), func(vp int) {
 		log := slices.Collect(all.Probes(vp))
 		unproven, busiest, dropped := s.unproven(vp, log), busiestSecond(log), 0
-		wrongCurrent, falseUnchanged, falseChanged := s.wrongCurrent(vp, log), s.falseUnchanged(vp), s.falseChanged(vp)
+		wrongCurrent, falseUnchanged := s.wrongCurrent(vp, log), s.falseUnchanged(vp)
+		falseChanged, lostWay := s.falseChanged(vp)
 		for _, p := range log {
 			if p.Outcome == network.Limited {
 				dropped++
@@ -63,6 +64,7 @@ func (s *Scorer) replay(result *Result, all *network.Log) []int {
 		result.FalseVerified += unproven
 		result.WrongCurrent += wrongCurrent
 		result.FalseChanged += falseChanged
+		result.ChangedByLostWay += lostWay
 		result.FalseUnchanged += falseUnchanged
 		result.MaxProbesPerSecond = max(result.MaxProbesPerSecond, busiest)
 		for at, t := range s.polls {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 )
@@ -159,29 +160,38 @@ func (s *Scorer) falseStays(f *frozen, o *occurrence) (wrong int) {
 }
 
 // falseChanged counts the paths of a vantage point that a round showed as changed, though nothing ever moved them.
-func (s *Scorer) falseChanged(vp int) int {
-	v, moved, wrong := &s.vps[vp], s.noise[vp].Clone(), roaring.New()
+// Those that only lost one of a balancer's ways are counted apart. No probe tells the first way from the others.
+func (s *Scorer) falseChanged(vp int) (unmoved, lostWay int) {
+	v, moved, wrong, excused := &s.vps[vp], s.noise[vp].Clone(), roaring.New(), roaring.New()
 	for _, o := range s.occurrences {
 		moved.Or(o.truth.last().ever[vp])
 	}
 	for _, st := range v.steps {
 		for dest := range roaring.Values(roaring.AndNot(st.changed.on, moved)) {
-			if p, at := (Path{vp, dest}), s.polls[st.at]; !s.wavered(p, s.firstSign(st.round)-evidenceSlack, at) && wrong.CheckedAdd(dest) {
+			p, at := Path{vp, dest}, s.polls[st.at]
+			switch first, some := s.wavered(p, s.firstSign(st.round)-evidenceSlack, at); {
+			case first:
+			case some:
+				excused.Add(dest)
+			case wrong.CheckedAdd(dest):
 				v.breach(falseChanged, func() string { return fmt.Sprintf("#%d served %s as changed at %v", st.round.id, s.name(p), at) })
 			}
 		}
 	}
-	return size(wrong)
+	return size(wrong), size(roaring.AndNot(excused, wrong))
 }
 
-// wavered reports whether a path was off its first route at some time of a span, if only while routers converged.
-func (s *Scorer) wavered(p Path, from, to time.Duration) bool {
+// wavered reports whether a path was off its first route at some time of a span, if only while routers converged,
+// or else whether it lacked some other of the ways that it began with.
+func (s *Scorer) wavered(p Path, from, to time.Duration) (first, some bool) {
 	const step = 50 * time.Millisecond
-	first := s.routeAt(-s.net.Scenario.Start.Warmup, p)
+	was := s.routeAt(-s.net.Scenario.Start.Warmup, p)
 	for t := to; t >= from; t -= step {
-		if !first.Equal(s.routeAt(t, p).Route) {
-			return true
+		is := s.routeAt(t, p)
+		if !was.Equal(is.Route) {
+			return true, false
 		}
+		some = some || slices.ContainsFunc(was.Others, func(way route.Route) bool { return !slices.ContainsFunc(is.Others, way.Equal) })
 	}
-	return false
+	return false, some
 }
