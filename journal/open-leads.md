@@ -20,7 +20,6 @@ Faults that independent models saw while testing format 3, and that have neither
 **Events, on FRR routers** ([incidents](../incidents/README.md) plays the abrupt failures, but CI does not)
 - About one abrupt reroute in twenty keeps "1 of 659 paths unreachable", probably from a trace made during convergence. It did not show in 68 stories of a drop, refusal or loop of up to 3 s before a detour.
 - Seen once, and not tried again: a spurious "cut off" gap of 8 s, and an estimate of discovery's time that ignores rations.
-- A black hole just behind a router that answers from 192.0.0.8 is placed [at that address](shared-addresses.md), which other routers share.
 
 **Events, in simulation**
 - A prober on drawn seed 2219 takes its IPv6 side for cut off. Whether it truly is was not checked.

@@ -24,7 +24,7 @@ On the real programs with a mock network, 1,500 paths crossed three unrelated pa
 | `Zone.Left` passes over it, to the hop at which the routes join | No event | Two events of 500 |
 | **Past the hop before it, and it is no mark** | Two events of 500 | Two events of 500 |
 
-**What is left.** The index still has the address, so `impact --hop 192.0.0.8` lists every path that shows it. A black hole just behind such a router has no other hop to go by: two of them made two events of 500, but both "perhaps at router 192.0.0.8".
+**What is left.** The index still has the address, so `impact --hop 192.0.0.8` lists every path that shows it. A black hole just behind such a router has no other hop to go by: two of them made two events of 500, both "perhaps at router 192.0.0.8". `locate` now takes that address for silence, and puts such a hole after the last hop that has its own. Its site is still at the shared address.
 
 ## What failed
 

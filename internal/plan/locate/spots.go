@@ -135,7 +135,14 @@ func (s *survey) vanish(move int, ends map[route.Addr]route.Stop) {
 			s.refuse(move, 1)
 		}
 	}
-	if last := s.routers.of(old.At(ttl))[0]; last.Answers() {
+	if old.At(ttl).Placeholder() { // it is many routers' address, so the place goes by the last hop that has its own
+		for ttl > 0 && !named(old.At(ttl)).Answers() {
+			ttl--
+		}
+		if ttl > 0 {
+			s.note(move, place{shape: after, deed: vanished, hop: s.routers.of(old.At(ttl))[0]}, old, ttl+1)
+		}
+	} else if last := s.routers.of(old.At(ttl))[0]; last.Answers() {
 		s.note(move, place{shape: router, deed: vanished, hop: last}, old, ttl)
 		if !old.At(ttl + 1).Answers() {
 			s.note(move, place{shape: after, deed: vanished, hop: last}, old, ttl+1)
@@ -165,10 +172,18 @@ func (s *survey) note(move int, p place, way route.Route, ttl int) (*spot, float
 	}
 	w := s.weights[move]
 	at.moves, at.weight = append(at.moves, move), at.weight+w
-	at.near[way.At(ttl-1)] += w
-	at.own[way.At(ttl)] += w
-	at.next[way.At(ttl+1)] += w
+	at.near[named(way.At(ttl-1))] += w
+	at.own[named(way.At(ttl))] += w
+	at.next[named(way.At(ttl+1))] += w
 	return at, w
+}
+
+// named returns a hop, or silence in place of an address that says nothing of where it is.
+func named(hop route.Addr) route.Addr {
+	if hop.Placeholder() {
+		return route.Silent
+	}
+	return hop
 }
 
 // walk notes the places on one side of a move's zone, which has so many hops after the first few of a route.
@@ -176,7 +191,7 @@ func (s *survey) walk(move int, d deed, way route.Route, skip, hops int) {
 	m := &s.Moves[move]
 	crossings := s.crossings(way, m.Dest)
 	// A destination answers from its own address, which says nothing of the link into it.
-	shows := func(ttl int) bool { return way.At(ttl).Answers() && way.At(ttl) != m.Dest }
+	shows := func(ttl int) bool { return named(way.At(ttl)).Answers() && way.At(ttl) != m.Dest }
 	for ttl := skip + 1; ttl <= skip+hops; ttl++ {
 		if s.cleared(m, ttl) {
 			continue
