@@ -38,7 +38,7 @@ func (c Cell) Covers(o Cell) bool {
 
 // Left reports whether a change took its path off the cell's hop, or off its way on from there.
 func (c Cell) Left(old, next route.Route) bool {
-	if c.Past && old.Crosses(c.Hop) && !c.endsAt(old) && c.endsAt(next) {
+	if c.Past && old.Crosses(c.Hop) && !c.endsAt(old) && (c.endsAt(next) || c.unheard(old, next)) {
 		return true
 	}
 	return slices.ContainsFunc(route.Moves(old, next), c.Has)
@@ -59,6 +59,11 @@ func (c Cell) Holds(r route.Route) bool { return r.Crosses(c.Hop) && (!c.Past ||
 func (c Cell) endsAt(r route.Route) bool {
 	n := len(r.Hops)
 	return r.Stop.Broken() && (r.At(n) == c.Hop || r.At(n-1) == c.Hop)
+}
+
+// unheard reports whether a route has gone dark just before the hop. A router that rations its refusals is silent to most traces.
+func (c Cell) unheard(old, next route.Route) bool {
+	return next.Stop == route.Dark && !old.Stop.Broken() && next.Last() == old.At(slices.Index(old.Hops, c.Hop))
 }
 
 // SiteID names a site for one round.
