@@ -4,7 +4,7 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Promises**
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
-- In two of those six, seeds 74100 and 74104, the core link was not reached in 120 s. Whether 0.4.0 reaches it on those seeds is not known.
+- In two of those six, seeds 74100 and 74104, the core link was not reached in 120 s. Release 0.4.0 misses it on 74104 too (recall 0.972 against 0.968), and has not run on 74100.
 - `audit -seed 90419` at `24143a6b` failed check 5g in 192 of 26,338 cases, on 40 paths: a route that was inferred to have moved was served as current. The three that were read had been traced within 13 s. Check 4i also finds a few paths left as `budget`.
 - In one record of five servers, 39% of the checks near a failover were made again, against 26% at other times.
 - A prober that stops sending, and falls silent just before it would say so, keeps current routes for up to 10 s.

@@ -1,0 +1,38 @@
+# The main job at full size, build by build
+
+The planner was long tuned on 30 vantage points, where the losses are not those of 400. These are the runs at the users' size by which whole builds were judged, the bad ones too.
+Each pair ran in turn on one otherwise idle machine of 32 cores, once for each seed. Entries on single decisions have their own runs.
+
+## Pooled classes and ties by evidence
+
+`changewatch bench bad-day.yaml --seed N` on three real servers, for 65001, 65002 and 65003. A dash is an event that was not reached in 120 s.
+
+| | 0.4.0 | `08d43bcf` |
+|---|---|---|
+| Reached, of 5 | 1, 2, 2 | 3, 2, 5 |
+| `link`: `reach_s` | 4.0, -, 2.8 | 4.4, 2.4, 3.0 |
+| `depeer` | -, 85, - | 18.6, 24.5, 7.0 |
+| `shift` | -, -, - | -, -, 45 |
+| `peering` | -, -, - | 72.6, -, 83.7 |
+| `hole` | -, 24, 26 | -, -, 68 |
+| `false_events` | 2, 1, 1 | 0, 2, 0 |
+| `false_changed` | 0, 15, 1 | 0, 10, 2 |
+| `duplicates` | 11, 9, 5 | 13, 17, 13 |
+| Most probes a second at one router | 1,892, 2,391, 6,069 | 4,862, 2,198, 8,621 |
+| p99 of reads, ms | 1,039, 428, 180 | 358, 242, 271 |
+| A server's cores | 4.2, 4.7, 5.0 | 4.8, 4.8, 5.0 |
+| Its peak memory, GiB | 9.0, 9.8, 10.0 | 8.5, 10.1, 9.6 |
+
+The host took processor time from the first run of 0.4.0. Black holes and duplicates got worse.
+
+**The gain did not carry over to drawn scenarios.** `changewatch eval --draw N`, two at a time, with 560 s allowed for each:
+
+| Seed | Occurrences | Reached by 0.4.0 | By `d2581d1a` | What the later build missed |
+|---|---|---|---|---|
+| 9100 | 6 | 2 | 2 | A link of 4,400 paths (recall 0.916), a black hole of 2,243 (shown as two events), a peering (precision 0.988), and a black hole of 127,000 at one vantage point (0.891) |
+| 9101 | 6 | out of time | 2 | Black holes of 572 (precision 0.72) and 157,000 (recall 0.973), a de-peering at 144 s, and a shift of 42,000 (0.724) |
+| 9105 | 8 | 6 | 6 | A shift of 6,500 (precision 0.20), and a router of 1.3 million (recall 0.951), which 0.4.0 reached in 12 s |
+| 9109 | 6 | 5 | 6 | |
+
+Seeds 9104 and 9108 ran out of time on both builds. On the three that both finished it is 13 of 20 against 14.
+Half of the misses are small events that are spread thinly over all vantage points, and `bad-day.yaml` has none of those. Tuning on it alone would hide them.
