@@ -15,25 +15,50 @@ const standbyEvery = 250 * time.Millisecond
 
 // standBy keeps an atlas ready for each shard that this server is next in line to lead.
 func (s *Server) standBy(ctx context.Context) {
-	for s.cfg.Strategy == nil {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(standbyEvery):
-		}
-		for _, l := range s.leaders.All() {
-			l.standBy(ctx)
-		}
+	if s.cfg.Strategy == nil {
+		keepReady(ctx, s.leaders.All)
 	}
 }
 
-// standBy sees to it that the shard is handed back only once that will not keep probers waiting.
-func (l *leader) standBy(ctx context.Context) {
-	s, group := l.server, l.shard.group
-	switch leader, known := group.Leader(); {
-	case !known || leader == s.cfg.Advertise:
-		return // a planner may be about to take the atlas
-	case !group.Next():
+// successor is a shard that this server may come to lead.
+type successor interface {
+	// prepare may take seconds.
+	prepare(context.Context)
+	// sayIfReady sees to it that the shard is handed back only once that will not keep probers waiting.
+	sayIfReady()
+}
+
+// keepReady prepares the shards one at a time, and meanwhile speaks for all. A server that has restarted takes itself
+// for ready until its log shows probers at work, and must take that back before it has caught up.
+func keepReady[S successor](ctx context.Context, shards func() []S) {
+	repeat := func(do func(S)) {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(standbyEvery):
+			}
+			for _, shard := range shards() {
+				do(shard)
+			}
+		}
+	}
+	var saying sync.WaitGroup
+	defer saying.Wait()
+	saying.Go(func() { repeat(S.sayIfReady) })
+	repeat(func(shard S) { shard.prepare(ctx) })
+}
+
+// follows reports whether another server leads. Otherwise a planner may be about to take the atlas.
+func (l *leader) follows() bool {
+	leader, known := l.shard.group.Leader()
+	return known && leader != l.server.cfg.Advertise
+}
+
+func (l *leader) prepare(ctx context.Context) {
+	switch s := l.server; {
+	case !l.follows():
+	case !l.shard.group.Next():
 		l.drawing.Store(nil)
 	// A failover leaves other shards without a successor just when the planners here have most to do.
 	case s.replicas.probing() && len(s.deciders) < cap(s.deciders):
@@ -41,7 +66,12 @@ func (l *leader) standBy(ctx context.Context) {
 		drawing.Go(func() { _ = s.contain("planner", func() { l.draw(ctx) }, "shard", l.shard.index) })
 		drawing.Wait()
 	}
-	l.sayIfWarm()
+}
+
+func (l *leader) sayIfReady() {
+	if l.follows() {
+		l.sayIfWarm()
+	}
 }
 
 func (l *leader) sayIfWarm() {
