@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/client"
 	"changewatch.dev/changewatch/internal/lab/network"
 	"changewatch.dev/changewatch/internal/lab/promise"
 	"changewatch.dev/changewatch/internal/lab/stage"
@@ -140,7 +141,7 @@ func (r *record) judge(ctx context.Context, s *stage.Stage, log *network.Log) (p
 				}
 			}
 			verdicts[vp] = w.Judge(name, finals, clock, func(dest route.Addr, undo probe.Errand) route.Time {
-				at, failed := undoneAt(ctx, s, &api.PathKey{VantagePoint: string(name), Destination: dest.String()}, undo)
+				at, failed := undoneAt(ctx, s.Client, &api.PathKey{VantagePoint: string(name), Destination: dest.String()}, undo)
 				err = cmp.Or(err, failed)
 				return at
 			})
@@ -156,22 +157,28 @@ func (r *record) judge(ctx context.Context, s *stage.Stage, log *network.Log) (p
 }
 
 // undoneAt is a promise.UndoneAt that asks as any client would.
-func undoneAt(ctx context.Context, s *stage.Stage, path *api.PathKey, undo probe.Errand) (route.Time, error) {
-	about, err := s.Client.GetEvent(ctx, &api.GetEventRequest{Id: undo.ID, Round: undo.Round})
+func undoneAt(ctx context.Context, c *client.Client, path *api.PathKey, undo probe.Errand) (route.Time, error) {
+	about, err := c.GetEvent(ctx, &api.GetEventRequest{Id: undo.ID, Round: undo.Round})
 	if !answered(err) {
 		return 0, fmt.Errorf("reading %s: %w", undo, err)
 	}
 	if about.GetEvent().GetStatus() != api.EventStatus_EVENT_STATUS_UNDONE {
 		return 0, nil
 	}
-	page, err := s.Client.ListPaths(ctx, &api.ListPathsRequest{
+	req := &api.ListPathsRequest{
 		EventId: undo.ID, Round: undo.Round, Only: []*api.PathKey{path},
 		States: []api.PathState{api.PathState_PATH_STATE_CHANGED, api.PathState_PATH_STATE_INFERRED_CHANGED},
-	})
-	if err != nil || len(page.GetPaths()) == 0 {
-		return 0, err
 	}
-	return wire.Time(about.GetEvent().GetClosedAt()), nil
+	for {
+		page, err := c.ListPaths(ctx, req)
+		if len(page.GetPaths()) > 0 {
+			return wire.Time(about.GetEvent().GetClosedAt()), nil
+		}
+		// A busy server may give an empty page that is not the last.
+		if req.PageToken = page.GetNextPageToken(); req.PageToken == "" {
+			return 0, err
+		}
+	}
 }
 
 func readFinals(ctx context.Context, s *stage.Stage, vp int, w *promise.Witness) (map[route.Addr]*promise.Final, error) {
