@@ -38,6 +38,7 @@ type progress struct {
 
 // second is what a vantage point had at the end of one, and what it sent during it.
 type second struct {
+	Paths    int `json:"paths"`
 	Found    int `json:"found"`
 	Wrong    int `json:"wrong"`
 	Verified int `json:"verified"`
@@ -87,7 +88,7 @@ func (s *Scorer) progressAt(o *occurrence, vp int) progress {
 	for i := range p.Seconds {
 		from, to := o.At+time.Duration(i)*time.Second, o.At+time.Duration(i+1)*time.Second
 		c, sent := asOf(to), log[sentBy(log, from-1):sentBy(log, to-1)]
-		p.Seconds[i] = second{Found: c.found, Wrong: c.wrong, Verified: c.verified, Probes: len(sent)}
+		p.Seconds[i] = second{Paths: c.owed, Found: c.found, Wrong: c.wrong, Verified: c.verified, Probes: len(sent)}
 		for _, probe := range sent {
 			if probe.Outcome == network.Limited {
 				p.Seconds[i].Limited++

@@ -23,7 +23,7 @@ func TestProgressGoesByEachVantagePointsOwnPaths(t *testing.T) {
 		for _, second := range p.Seconds {
 			onPaths += second.OnPaths
 		}
-		if onPaths != size(o.Affected[vp]) || p.Seconds[0].Found != 0 || p.Seconds[len(p.Seconds)-1].Verified != p.Paths {
+		if onPaths != size(o.Affected[vp]) || p.Seconds[0].Paths != p.Paths || p.Seconds[0].Found != 0 || p.Seconds[len(p.Seconds)-1].Verified != p.Paths {
 			t.Errorf("%s has %d affected paths, and its seconds are %v", p.VantagePoint, size(o.Affected[vp]), p.Seconds)
 		}
 		paths, slowest = paths+p.Paths, max(slowest, *p.Verifying)
