@@ -18,7 +18,7 @@ PHASES = ["met_s", "detect_s", "found_s", "verified_s", "undo_s"]
 RULES = [(name, re.compile(pattern)) for name, pattern in [
     ("measuring", r"runtime/pprof\.(\(|profileWriter|write)|net/http/pprof|promhttp|prometheus\.\(\*Registry\)"),
     ("collector", r"gcBgMarkWorker|gcAssistAlloc|bgsweep|bgscavenge"),
-    ("atlas", r"plan/atlas\."),
+    ("drawing the atlas", r"plan/atlas\.(Draw|.*Refine)"),
     ("pool and news", r"lead\.\(\*Pool\)|office\)\.report\.func2|lead\.\(\*Leader\)\.Hear|keepCounting|keepPool"),
     ("planner", r"keepPlanning|office\)\.plan|internal/plan[./]"),
     ("apply", r"Applier\)\.apply"),
@@ -49,7 +49,7 @@ def scores() -> None:
     print(f"{len(results)} of {len(parts)} parts gave scores;", [problem for r in results for problem in r.get("problems", [])])
     for key, value in (results[0] if results else {}).items():
         if isinstance(value, (int, float)) and any(r[key] for r in results):
-            print(f"  {key}: {max(r[key] or 0 for r in results):.4g}", end=";")
+            print(f"  {key}: {max(r[key] or 0 for r in results):.6g}", end=";")
     print()
     for events in zip(*(r["events"] for r in results)):
         print(events[0]["id"], *(f"{k} {[e[k] and round(e[k], 3) for e in events]}" for k in ("detect_s", "reach_s", "undo_s", "recall_120", "precision_120", "duplicates")))
@@ -66,12 +66,13 @@ def phases() -> None:
     for event, some in events.items():
         paths, length = sum(r["paths"] for r in some), len(some[0]["seconds"])
         total = {k: [sum(r["seconds"][i][k] for r in some) for i in range(length)] for k in some[0]["seconds"][0]}
-        good = [f >= 0.99 * paths and f >= 0.99 * (f + w) for f, w in zip(total["found"], total["wrong"])]
+        due = total.get("paths", [paths] * length)  # the first runs did not record it
+        good = [f >= 0.99 * max(n, f + w) for f, w, n in zip(total["found"], total["wrong"], due)]
         reach = length - good[::-1].index(False) + 1 if False in good else 1
         print(f"\n{event}: {paths} paths at {len(some)} vantage points; paths over budget {quantiles([r['paths'] / BUDGET for r in some])};",
               f"first telling probe {min(r['met_s'] or math.inf for r in some)}; reached {reach if reach <= length else 'never'}")
         for k in ("found", "wrong", "verified"):
-            print(f"  {k} at", *(f"{t}s {total[k][t - 1] / paths:.3f}" for t in (5, 10, 20, 30, 45, 60, 90, 120) if t <= length))
+            print(f"  {k} at", *(f"{t}s {total[k][t - 1] / max(due[t - 1], 1):.3f}" for t in (5, 10, 20, 30, 45, 60, 90, 120) if t <= length))
         for phase in PHASES:
             among = [r for r in some if phase != "undo_s" or r["undone"]]
             among.sort(key=lambda r: (math.inf if r[phase] is None else r[phase], r["paths"]))
