@@ -2228,6 +2228,8 @@ type ListPathsRequest struct {
 	Round uint32 `protobuf:"varint,15,opt,name=round,proto3" json:"round,omitempty"`
 	// Only the paths that are refused, looping or dark now, by their own traces. With event_id: those that it left so, traced or not.
 	Unreachable bool `protobuf:"varint,20,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// In place of event_id, through and zones_of: the paths that are exposed to this event, as in Exposure. It takes round too.
+	ExposedBy uint64 `protobuf:"varint,21,opt,name=exposed_by,json=exposedBy,proto3" json:"exposed_by,omitempty"`
 	// Fill in each path's labels, origin and open events.
 	Labels        bool `protobuf:"varint,40,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2374,6 +2376,13 @@ func (x *ListPathsRequest) GetUnreachable() bool {
 		return x.Unreachable
 	}
 	return false
+}
+
+func (x *ListPathsRequest) GetExposedBy() uint64 {
+	if x != nil {
+		return x.ExposedBy
+	}
+	return 0
 }
 
 func (x *ListPathsRequest) GetLabels() bool {
@@ -3839,7 +3848,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\tChangeKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12*\n" +
-	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xc0\x04\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xdf\x04\n" +
 	"\x10ListPathsRequest\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\tR\athrough\x124\n" +
@@ -3858,7 +3867,9 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x04sets\x18\r \x01(\bR\x04sets\x12\x15\n" +
 	"\x06one_in\x18\x0e \x01(\rR\x05oneIn\x12\x14\n" +
 	"\x05round\x18\x0f \x01(\rR\x05round\x12 \n" +
-	"\vunreachable\x18\x14 \x01(\bR\vunreachable\x12\x16\n" +
+	"\vunreachable\x18\x14 \x01(\bR\vunreachable\x12\x1d\n" +
+	"\n" +
+	"exposed_by\x18\x15 \x01(\x04R\texposedBy\x12\x16\n" +
 	"\x06labels\x18( \x01(\bR\x06labels\"P\n" +
 	"\aPathKey\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +

@@ -1074,6 +1074,36 @@ components:
           description: 'If asked for: the last five rounds that moved the path and are over, newest first, among the newest 4,000 events.'
       title: ExplainPathResponse
       additionalProperties: false
+    changewatch.v1.Exposure:
+      type: object
+      properties:
+        event_id:
+          type:
+            - integer
+            - string
+          title: event_id
+          format: int64
+        round:
+          type: integer
+          title: round
+        paths:
+          type:
+            - integer
+            - string
+          title: paths
+          format: int64
+        began_at:
+          title: began_at
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        closed_at:
+          title: closed_at
+          description: Unset while it goes on.
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+      title: Exposure
+      additionalProperties: false
+      description: |-
+        Exposure is the paths that an event did not move, though it hit another equal-cost branch of a balancer that they cross.
+         Other flows to their destinations take that branch. It goes by the branches that paths take today.
     changewatch.v1.Fate:
       type: string
       title: Fate
@@ -2424,6 +2454,13 @@ components:
           type: boolean
           title: unreachable
           description: 'Only the paths that are refused, looping or dark now, by their own traces. With event_id: those that it left so, traced or not.'
+        exposed_by:
+          type:
+            - integer
+            - string
+          title: exposed_by
+          format: int64
+          description: 'In place of event_id, through and zones_of: the paths that are exposed to this event, as in Exposure. It takes round too.'
         labels:
           type: boolean
           title: labels
@@ -4010,6 +4047,12 @@ components:
           title: packets
           description: In place of the path's own. The route is then not stored.
           $ref: '#/components/schemas/changewatch.v1.Packets'
+        flow:
+          type: integer
+          title: flow
+          description: |-
+            From 1 to 64: another source port and IPv6 flow label, so that balancers may pick other branches. Ask for each in turn to see them all.
+             The route is not stored. It needs UDP or TCP, and takes TCP if no packets are given.
       title: TraceRequest
       additionalProperties: false
     changewatch.v1.TrackedDestination:
@@ -4293,6 +4336,14 @@ components:
           title: checks
           description: How many of them had that turn. Unset if there are none, or a server of an earlier release was asked.
           $ref: '#/components/schemas/changewatch.v1.Checks'
+        exposures:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.Exposure'
+          title: exposures
+          description: |-
+            Of the latest 20 rounds in the span, those to which some of the paths were exposed, newest first.
+             Set for one event, and for events or a summary with a filter on destinations.
       title: Watched
       additionalProperties: false
       description: Watched says how much of a span of time some paths were watched for. An answer that finds nothing says nothing of the rest.

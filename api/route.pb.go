@@ -1807,7 +1807,10 @@ type TraceRequest struct {
 	VantagePoint string                 `protobuf:"bytes,1,opt,name=vantage_point,json=vantagePoint,proto3" json:"vantage_point,omitempty"`
 	Destination  string                 `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
 	// In place of the path's own. The route is then not stored.
-	Packets       *Packets `protobuf:"bytes,3,opt,name=packets,proto3" json:"packets,omitempty"`
+	Packets *Packets `protobuf:"bytes,3,opt,name=packets,proto3" json:"packets,omitempty"`
+	// From 1 to 64: another source port and IPv6 flow label, so that balancers may pick other branches. Ask for each in turn to see them all.
+	// The route is not stored. It needs UDP or TCP, and takes TCP if no packets are given.
+	Flow          uint32 `protobuf:"varint,4,opt,name=flow,proto3" json:"flow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1861,6 +1864,13 @@ func (x *TraceRequest) GetPackets() *Packets {
 		return x.Packets
 	}
 	return nil
+}
+
+func (x *TraceRequest) GetFlow() uint32 {
+	if x != nil {
+		return x.Flow
+	}
+	return 0
 }
 
 var File_changewatch_v1_route_proto protoreflect.FileDescriptor
@@ -2012,11 +2022,12 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\askipped\x18\x03 \x03(\v2+.changewatch.v1.ImportResponse.SkippedEntryR\askipped\x1a:\n" +
 	"\fSkippedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x88\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9c\x01\n" +
 	"\fTraceRequest\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x121\n" +
-	"\apackets\x18\x03 \x01(\v2\x17.changewatch.v1.PacketsR\apackets*\x83\x01\n" +
+	"\apackets\x18\x03 \x01(\v2\x17.changewatch.v1.PacketsR\apackets\x12\x12\n" +
+	"\x04flow\x18\x04 \x01(\rR\x04flow*\x83\x01\n" +
 	"\x04Stop\x12\x14\n" +
 	"\x10STOP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSTOP_GAP\x10\x01\x12\x10\n" +

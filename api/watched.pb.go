@@ -121,7 +121,10 @@ type Watched struct {
 	// The target of a listed prefix that answers for the filter's addresses, wherever they are not probed themselves.
 	StandIn *string `protobuf:"bytes,7,opt,name=stand_in,json=standIn,proto3,oneof" json:"stand_in,omitempty"`
 	// How many of them had that turn. Unset if there are none, or a server of an earlier release was asked.
-	Checks        *Checks `protobuf:"bytes,8,opt,name=checks,proto3" json:"checks,omitempty"`
+	Checks *Checks `protobuf:"bytes,8,opt,name=checks,proto3" json:"checks,omitempty"`
+	// Of the latest 20 rounds in the span, those to which some of the paths were exposed, newest first.
+	// Set for one event, and for events or a summary with a filter on destinations.
+	Exposures     []*Exposure `protobuf:"bytes,9,rep,name=exposures,proto3" json:"exposures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +215,92 @@ func (x *Watched) GetChecks() *Checks {
 	return nil
 }
 
+func (x *Watched) GetExposures() []*Exposure {
+	if x != nil {
+		return x.Exposures
+	}
+	return nil
+}
+
+// Exposure is the paths that an event did not move, though it hit another equal-cost branch of a balancer that they cross.
+// Other flows to their destinations take that branch. It goes by the branches that paths take today.
+type Exposure struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	EventId uint64                 `protobuf:"varint,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
+	Round   uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Paths   uint64                 `protobuf:"varint,3,opt,name=paths,proto3" json:"paths,omitempty"`
+	BeganAt *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	// Unset while it goes on.
+	ClosedAt      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exposure) Reset() {
+	*x = Exposure{}
+	mi := &file_changewatch_v1_watched_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exposure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exposure) ProtoMessage() {}
+
+func (x *Exposure) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_watched_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
+func (*Exposure) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_watched_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Exposure) GetEventId() uint64 {
+	if x != nil {
+		return x.EventId
+	}
+	return 0
+}
+
+func (x *Exposure) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Exposure) GetPaths() uint64 {
+	if x != nil {
+		return x.Paths
+	}
+	return 0
+}
+
+func (x *Exposure) GetBeganAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BeganAt
+	}
+	return nil
+}
+
+func (x *Exposure) GetClosedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ClosedAt
+	}
+	return nil
+}
+
 // Checks says which paths were probed themselves, and which cannot show an outage. Paths that have no route now are in no count.
 type Checks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -238,7 +327,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_changewatch_v1_watched_proto_msgTypes[1]
+	mi := &file_changewatch_v1_watched_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +339,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_watched_proto_msgTypes[1]
+	mi := &file_changewatch_v1_watched_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +352,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_watched_proto_rawDescGZIP(), []int{1}
+	return file_changewatch_v1_watched_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Checks) GetSampled() uint64 {
@@ -354,7 +443,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_changewatch_v1_watched_proto_msgTypes[2]
+	mi := &file_changewatch_v1_watched_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +455,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_watched_proto_msgTypes[2]
+	mi := &file_changewatch_v1_watched_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +468,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_watched_proto_rawDescGZIP(), []int{2}
+	return file_changewatch_v1_watched_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Gap) GetSince() *timestamppb.Timestamp {
@@ -435,7 +524,7 @@ var File_changewatch_v1_watched_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_watched_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/watched.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\x02\n" +
+	"\x1cchangewatch/v1/watched.proto\x12\x0echangewatch.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf4\x02\n" +
 	"\aWatched\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x120\n" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x14\n" +
@@ -444,8 +533,15 @@ const file_changewatch_v1_watched_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2\x13.changewatch.v1.GapR\x04gaps\x12\x1b\n" +
 	"\tmore_gaps\x18\x06 \x01(\rR\bmoreGaps\x12\x1e\n" +
 	"\bstand_in\x18\a \x01(\tH\x00R\astandIn\x88\x01\x01\x12.\n" +
-	"\x06checks\x18\b \x01(\v2\x16.changewatch.v1.ChecksR\x06checksB\v\n" +
-	"\t_stand_in\"\x98\x02\n" +
+	"\x06checks\x18\b \x01(\v2\x16.changewatch.v1.ChecksR\x06checks\x126\n" +
+	"\texposures\x18\t \x03(\v2\x18.changewatch.v1.ExposureR\texposuresB\v\n" +
+	"\t_stand_in\"\xc1\x01\n" +
+	"\bExposure\x12\x19\n" +
+	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\rR\x05round\x12\x14\n" +
+	"\x05paths\x18\x03 \x01(\x04R\x05paths\x125\n" +
+	"\bbegan_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x127\n" +
+	"\tclosed_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bclosedAt\"\x98\x02\n" +
 	"\x06Checks\x12\x18\n" +
 	"\asampled\x18\x01 \x01(\x04R\asampled\x12\x16\n" +
 	"\x06during\x18\x02 \x01(\x04R\x06during\x12\x16\n" +
@@ -493,28 +589,32 @@ func file_changewatch_v1_watched_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_watched_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_changewatch_v1_watched_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_changewatch_v1_watched_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_changewatch_v1_watched_proto_goTypes = []any{
 	(GapReason)(0),                // 0: changewatch.v1.GapReason
 	(*Watched)(nil),               // 1: changewatch.v1.Watched
-	(*Checks)(nil),                // 2: changewatch.v1.Checks
-	(*Gap)(nil),                   // 3: changewatch.v1.Gap
-	(*timestamppb.Timestamp)(nil), // 4: google.protobuf.Timestamp
+	(*Exposure)(nil),              // 2: changewatch.v1.Exposure
+	(*Checks)(nil),                // 3: changewatch.v1.Checks
+	(*Gap)(nil),                   // 4: changewatch.v1.Gap
+	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
 }
 var file_changewatch_v1_watched_proto_depIdxs = []int32{
-	4, // 0: changewatch.v1.Watched.since:type_name -> google.protobuf.Timestamp
-	4, // 1: changewatch.v1.Watched.until:type_name -> google.protobuf.Timestamp
-	3, // 2: changewatch.v1.Watched.gaps:type_name -> changewatch.v1.Gap
-	2, // 3: changewatch.v1.Watched.checks:type_name -> changewatch.v1.Checks
-	4, // 4: changewatch.v1.Checks.oldest:type_name -> google.protobuf.Timestamp
-	4, // 5: changewatch.v1.Gap.since:type_name -> google.protobuf.Timestamp
-	4, // 6: changewatch.v1.Gap.until:type_name -> google.protobuf.Timestamp
-	0, // 7: changewatch.v1.Gap.reason:type_name -> changewatch.v1.GapReason
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5,  // 0: changewatch.v1.Watched.since:type_name -> google.protobuf.Timestamp
+	5,  // 1: changewatch.v1.Watched.until:type_name -> google.protobuf.Timestamp
+	4,  // 2: changewatch.v1.Watched.gaps:type_name -> changewatch.v1.Gap
+	3,  // 3: changewatch.v1.Watched.checks:type_name -> changewatch.v1.Checks
+	2,  // 4: changewatch.v1.Watched.exposures:type_name -> changewatch.v1.Exposure
+	5,  // 5: changewatch.v1.Exposure.began_at:type_name -> google.protobuf.Timestamp
+	5,  // 6: changewatch.v1.Exposure.closed_at:type_name -> google.protobuf.Timestamp
+	5,  // 7: changewatch.v1.Checks.oldest:type_name -> google.protobuf.Timestamp
+	5,  // 8: changewatch.v1.Gap.since:type_name -> google.protobuf.Timestamp
+	5,  // 9: changewatch.v1.Gap.until:type_name -> google.protobuf.Timestamp
+	0,  // 10: changewatch.v1.Gap.reason:type_name -> changewatch.v1.GapReason
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_watched_proto_init() }
@@ -529,7 +629,7 @@ func file_changewatch_v1_watched_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_watched_proto_rawDesc), len(file_changewatch_v1_watched_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

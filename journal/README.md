@@ -71,6 +71,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Where a route ends, and when silence is the prober's own](route-ends.md)
 - [Silence that a rate limit caused](rationed-silence.md)
 - [One prober at a time, and one clock](lease-and-clock.md)
+- [Paths that are exposed to another branch's fault](exposed.md)
 - [The watchlist](watchlist.md)
 - [A prober that has no planner](watching-on.md)
 - [Not looking is never an all-clear](not-looking.md)

@@ -34,6 +34,9 @@ func TestAProvidersQuestions(t *testing.T) {
 	b.await(`document.querySelector("select[name=from]")?.value === "ams"`)
 	b.click("main form button", 0)
 	b.see(servertest.West, "not stored")
+	b.await(`(document.querySelector("input[name=flows]").value = "2") === "2"`)
+	b.click("main form button", 0)
+	b.see("2 of 2 flows arrived", "by tcp port 443")
 
 	network.WestDown.Store(true)
 	b.visit("#/events?where=border", "at our border", "peer AS64510 (<b>Northwind)")

@@ -43,7 +43,7 @@ func TestTheExamplesInTheManualRun(t *testing.T) {
 	commands, _, _ := strings.Cut(readDoc(t, "cli.md"), "## The cluster")
 	windows, names, _ := strings.Cut(readDoc(t, "alerts.md"), "## Naming hops")
 	examples := strings.Join(blocks(commands+names+windows+readDoc(t, "files.md")+readDoc(t, "own-network.md")+readDoc(t, "tasks.md"), "sh"), "")
-	examples = strings.NewReplacer("event 12", "event 1", "2027-01-04T15:04:05.120Z", changedAt, "2027-03-01", "2999-03-01",
+	examples = strings.NewReplacer("event 12", "event 1", "exposed-by 12", "exposed-by 1", "2027-01-04T15:04:05.120Z", changedAt, "2027-03-01", "2999-03-01",
 		`curl -s "$URL"`, "cat results-1.json.gz").Replace(examples)
 	ran := 0
 	for line := range strings.Lines(examples) {

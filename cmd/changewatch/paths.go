@@ -19,6 +19,7 @@ func init() {
 type pathChoice struct {
 	pathFilter
 	Event       eventID  `help:"The paths that this event accounts for." placeholder:"ID"`
+	ExposedBy   eventID  `help:"The paths that this event did not move, though it hit another equal-cost branch of a balancer that they cross." placeholder:"ID"`
 	Round       uint32   `help:"With --event: those of this round of a flap."`
 	Unreachable bool     `help:"Only the paths that are refused, looping or dark now, by their own traces. With --event: those that it left so, traced or not."`
 	Through     string   `help:"The paths that cross this hop, or a router or interface of the inventory." placeholder:"HOP"`
@@ -32,8 +33,8 @@ func (p pathChoice) request() (*api.ListPathsRequest, error) {
 	if err != nil {
 		return nil, err
 	}
-	req := &api.ListPathsRequest{EventId: uint64(p.Event), Through: p.Through, States: states, At: p.At.stamp, Filter: p.message()}
-	if req.Round, req.Unreachable = p.Round, p.Unreachable; p.Round != 0 && p.Event == 0 {
+	req := &api.ListPathsRequest{EventId: uint64(p.Event), Through: p.Through, States: states, At: p.At.stamp, Filter: p.message(), ExposedBy: uint64(p.ExposedBy)}
+	if req.Round, req.Unreachable = p.Round, p.Unreachable; p.Round != 0 && p.Event == 0 && p.ExposedBy == 0 {
 		return nil, errors.New("--round needs --event")
 	}
 	if p.ZonesOf != nil {
@@ -67,7 +68,7 @@ func (c *pathsCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.NotBack {
-		if c.Event == 0 || c.Count || c.Limit > 0 || req.GetUnreachable() || len(c.State) > 0 || req.GetAt() != nil || req.GetZonesOf() != nil {
+		if c.Event == 0 || c.ExposedBy != 0 || c.Count || c.Limit > 0 || req.GetUnreachable() || len(c.State) > 0 || req.GetAt() != nil || req.GetZonesOf() != nil {
 			return errors.New("--not-back needs --event, and takes no other flag but --routes, --round, --through and the filters on a path's ends")
 		}
 		return c.listUnreturned(ctx, &api.ListUnreturnedRequest{

@@ -88,7 +88,7 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 	if err != nil {
 		return nil, err
 	}
-	if shape, err := wire.ParsePackets(req.GetPackets()); err != nil {
+	if shape, err := wire.ParseTraceShape(req); err != nil {
 		return nil, invalid("%w", err)
 	} else if shape != nil {
 		return s.traceOnce(ctx, path, shape)

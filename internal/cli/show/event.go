@@ -16,7 +16,7 @@ import (
 func Events(w io.Writer, list *api.ListEventsResponse) {
 	const roundsListed = 20
 	if len(list.GetEvents()) == 0 {
-		fmt.Fprintln(w, "No events.")
+		fmt.Fprintln(w, either(len(list.GetWatched().GetExposures()) == 0, "No events.", "No event moved these paths, but some were exposed to one."))
 		Watched(w, list.GetWatched())
 		coverage(w, list)
 		if list.GetWatched().GetPaths() > 0 {

@@ -61,6 +61,11 @@ func Watched(w io.Writer, x *api.Watched) {
 	if x.GetChecks() != nil && length > 0 {
 		checks(w, x)
 	}
+	for _, e := range x.GetExposures() {
+		fmt.Fprintf(w, "Exposed to event %d, from %s%s: %s. It hit another equal-cost branch, which other flows to their destinations take.\n",
+			e.GetEventId(), When(e.GetBeganAt()), either(e.GetClosedAt() == nil, " until now", " to "+When(e.GetClosedAt())),
+			Count(e.GetPaths(), "path"))
+	}
 }
 
 func allChecked(x *api.Watched) bool {

@@ -320,7 +320,7 @@ func FuzzParse(f *testing.F) {
 func TestShapedProbesHaveTheirSizeAndOnlyTheirSenderReadsTheReplies(t *testing.T) {
 	for _, dest := range []route.Addr{addr("198.51.100.7"), addr("2001:db8::7")} {
 		router := map[bool]route.Addr{true: addr("198.51.100.1"), false: addr("2001:db8::1")}[is4(dest)]
-		for _, shape := range []Shape{{ICMP, 0, LeastSize}, {ICMP, 0, MostSize}, {UDP, 53, 1401}, {UDP, 33435, 0}, {TCP, 22, 0}, {TCP, 443, 0}} {
+		for _, shape := range []Shape{{ICMP, 0, LeastSize, 0}, {ICMP, 0, MostSize, 0}, {UDP, 53, 1401, 0}, {UDP, 33435, 0, 0}, {TCP, 22, 0, 0}, {TCP, 443, 0, 0}, {TCP, 443, 0, MostFlows}} {
 			for _, sender := range []Protocol{ICMP, UDP, TCP} {
 				p := Probe{Dest: dest, TTL: 3, ID: 9, Shape: &shape}
 				request := source(sender).Append(nil, p)

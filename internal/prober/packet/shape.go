@@ -7,6 +7,9 @@ import (
 // The sizes that a Shape may have. The least holds the headers of either IP version.
 const LeastSize, MostSize = 64, 1500
 
+// MostFlows miss one branch of eight once in 5,000 times.
+const MostFlows = 64
+
 // Shape says what the probes of one path or trace look like, in place of the prober's own.
 type Shape struct {
 	Protocol Protocol `cbor:"1,keyasint,omitempty"`
@@ -14,6 +17,8 @@ type Shape struct {
 	Port uint16 `cbor:"2,keyasint,omitempty"`
 	// Size is that of the whole IP packet, which is then not fragmented. It is zero for the least, and for TCP.
 	Size uint16 `cbor:"3,keyasint,omitempty"`
+	// Flow, up to MostFlows, is added to the source port and the flow label. It is zero for a tracked path.
+	Flow uint8 `cbor:"4,keyasint,omitempty"`
 }
 
 func (f Flow) String() string {
@@ -41,8 +46,8 @@ func (s Source) Shaped(shape *Shape) Source {
 	if shape == nil {
 		return s
 	}
-	if shape.Protocol != s.Flow.Protocol || shape.Port != s.Flow.DestPort {
-		s.Flow = Flow{Protocol: shape.Protocol, SourcePort: s.Flow.firstGuestPort(), DestPort: shape.Port, Label: s.Flow.Label}
+	if shape.Protocol != s.Flow.Protocol || shape.Port != s.Flow.DestPort || shape.Flow != 0 {
+		s.Flow = Flow{Protocol: shape.Protocol, SourcePort: s.Flow.firstGuestPort() + uint16(shape.Flow), DestPort: shape.Port, Label: s.Flow.Label + uint32(shape.Flow)}
 	}
 	return s
 }

@@ -37,6 +37,8 @@ type choice struct {
 	CutShort bool `cbor:",omitempty"`
 	// CutOff keeps only the paths that are cut off now.
 	CutOff bool `cbor:",omitempty"`
+	// ExposedBy, if set, has the paths that are exposed to it chosen, which have no states.
+	ExposedBy *event.Event `cbor:",omitempty"`
 	// Own and Region are as in Narrowed.
 	Own    *watched.Own   `cbor:",omitempty"`
 	Region *border.Region `cbor:",omitempty"`
@@ -52,6 +54,10 @@ func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 	switch {
 	case req.GetZonesOf() != nil && (req.GetEventId() != 0 || req.GetThrough() != ""), accounted && c.At != 0:
 		return c, invalid("ask for the paths of an event, those of a change's zones, or those at a time, but not two of these; and a change's zones take no hop")
+	case req.GetExposedBy() != 0 && (accounted || c.At != 0 || c.CutOff || req.GetThrough() != ""):
+		return c, invalid("exposed paths are listed as they are now, and narrowed only by their ends")
+	case req.GetExposedBy() != 0 && a.HasOldPeers != nil && a.HasOldPeers():
+		return c, invalid("exposed paths are listed once every server is upgraded")
 	case !accounted && len(req.GetStates()) > 0:
 		return c, invalid("paths have states only in an event, or in the zones of a change")
 	case c.CutOff && (accounted || c.At != 0 || req.GetThrough() != ""):
@@ -76,8 +82,13 @@ func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 		if err != nil {
 			return c, err
 		}
-		c.Event = new(*e)
-		c.Event.Evidence = nil // only the pool reads it, and a choice may be forwarded
+		c.Event = bare(e)
+	case req.GetExposedBy() != 0:
+		e, err := a.findEvent(req.GetExposedBy(), req.GetRound())
+		if err != nil {
+			return c, err
+		}
+		c.ExposedBy = bare(e)
 	case req.GetZonesOf() != nil:
 		c.Zones, err = askPath(a, ruleOp, req.GetZonesOf(), &pathQuestion{To: instant(req.GetZonesOf().GetAt())})
 	}
@@ -303,6 +314,9 @@ func (c *chooser) latest(s *shard.State, vp *shard.VantagePoint) (paths *roaring
 		if paths = account.In(c.States...); c.CutShort {
 			paths.And(vp.EverCut())
 		}
+		return paths, past, err
+	case c.ExposedBy != nil:
+		paths, err = c.exposed(s, vp)
 		return paths, past, err
 	case c.CutOff:
 		return roaring.AndNot(roaring.Or(vp.Stopped(), vp.Faded()), s.Excluded()), past, nil

@@ -139,7 +139,10 @@ func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.
 		}
 	}
 	if req.GetWatched() {
-		if res.Watched, err = a.watched(f, e.Began, e.Closed); err != nil {
+		if res.Watched, err = a.watched(f, e.Began, e.Closed); err == nil {
+			res.Watched.Exposures, err = a.exposures(f, e)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

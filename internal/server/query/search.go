@@ -20,6 +20,7 @@ const (
 	mostEventsScanned = 4000
 	// scannedPerList counts towards it for each look into the catalog, which may find nothing.
 	scannedPerList = 32
+	newestEvent    = event.ID(math.MaxUint64)
 )
 
 // search is what a listing asks of an event: that in some round of a span of time it moved so many paths.
@@ -43,7 +44,7 @@ func (s *Service) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*
 	if !q.filter.empty() {
 		q.least = max(q.least, 1)
 	}
-	next := event.ID(math.MaxUint64)
+	next := newestEvent
 	if err := parseToken(req.GetPageToken(), &next); err != nil {
 		return nil, err
 	}
@@ -83,7 +84,10 @@ func (s *Service) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*
 		}
 	}
 	if (q.since != 0 || q.until != 0 || req.GetCoverage()) && req.GetPageToken() == "" && !req.GetNoWatched() {
-		if res.Watched, err = a.watchedForEvents(q.filter, q.since, q.until); err != nil {
+		if res.Watched, err = a.watchedForEvents(q.filter, q.since, q.until); err == nil && !q.filter.anyDest() {
+			res.Watched.Exposures, err = a.exposuresIn(q)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -30,6 +30,8 @@ type TB interface {
 
 // Cluster is some servers in this process.
 type Cluster struct {
+	// Balanced has the ways of the network that Probe makes meet again, like equal-cost branches.
+	Balanced  bool
 	Addresses []string
 	// Client knows all the servers that founded the cluster.
 	Client *client.Client

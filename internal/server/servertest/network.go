@@ -36,7 +36,8 @@ type Network struct {
 	// Old has the probers leave out what they send, as those of release 0.4.0 do.
 	Old atomic.Bool
 	// Mute holds the vantage points whose probers call, but carry out no orders.
-	Mute sync.Map
+	Mute     sync.Map
+	balanced bool
 	// turns holds a lock for each vantage point, which its prober has from a call until the orders are carried out.
 	turns map[route.VP]*sync.Mutex
 }
@@ -59,6 +60,9 @@ func (n *Network) route(dest route.Addr) route.Route {
 			core = Bypass
 		}
 	}
+	if n.balanced {
+		i /= 2
+	}
 	edge := fmt.Sprint("192.0.2.", 1+i%10)
 	return route.Route{Hops: []route.Addr{addr("10.0.0.1"), addr("198.51.100.1"), addr(core), addr(edge), dest}, Stop: route.Reached}
 }
@@ -77,7 +81,7 @@ func timed(r route.Route, at route.Time) route.Trace {
 
 // Probe imports the routes of the vantage points, and serves their orders until the test ends.
 func (c *Cluster) Probe(vps ...route.VP) *Network {
-	n := &Network{turns: map[route.VP]*sync.Mutex{}}
+	n := &Network{balanced: c.Balanced, turns: map[route.VP]*sync.Mutex{}}
 	for _, vp := range vps {
 		n.turns[vp] = &sync.Mutex{}
 	}

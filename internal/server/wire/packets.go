@@ -41,3 +41,20 @@ func Packets(s *packet.Shape) *api.Packets {
 	}
 	return &api.Packets{Protocol: s.Protocol.String(), Port: uint32(s.Port), Size: uint32(s.Size)}
 }
+
+// ParseTraceShape returns the shape that a trace is asked for with, or nil for the path's own.
+func ParseTraceShape(req *api.TraceRequest) (*packet.Shape, error) {
+	s, err := ParsePackets(req.GetPackets())
+	switch {
+	case err != nil || req.GetFlow() == 0:
+		return s, err
+	case req.GetFlow() > packet.MostFlows:
+		return nil, fmt.Errorf("a flow is from 1 to %d, not %d", packet.MostFlows, req.GetFlow())
+	case s == nil:
+		s = &packet.Shape{Protocol: packet.TCP, Port: packet.DefaultFlow(packet.TCP).DestPort}
+	case s.Protocol == packet.ICMP:
+		return nil, errors.New("other flows need the protocol udp or tcp, since balancers tell them apart by their ports")
+	}
+	s.Flow = uint8(req.GetFlow())
+	return s, nil
+}

@@ -63,6 +63,16 @@ export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, wa
       </p>
     );
   }
+  const exposure = watched?.exposures[0];
+  if (exposure) {
+    return (
+      <p class={`banner verdict ${exposure.closedAt ? "warn" : "bad"}`}>
+        <b>Exposed.</b> No path {way} {q} moved, but other flows take an equal-cost branch that event {String(exposure.eventId)}{" "}
+        hit, {exposure.closedAt && "from "}
+        {period(exposure)} UTC.
+      </p>
+    );
+  }
   const crossed = latestOf(passing);
   if (crossed) {
     return (
@@ -105,7 +115,9 @@ export function Verdict({ q, way, list: { events, nextPageToken, coverage: c, wa
   }
   const since = watched?.gaps.length ? wholeSince(watched) : undefined;
   const whole = since || !watched?.gaps.length;
-  const sure = whole && watched && allChecked(watched) && !watched.checks?.stopped && !watched.checks?.silent;
+  const seen = watched?.checks;
+  const sure =
+    whole && watched && allChecked(watched) && ![seen?.stopped, seen?.silent, seen?.balanced, seen?.hidden].some(Boolean);
   return (
     <p class={`banner verdict ${sure ? "good" : "plain"}`}>
       <b>{sure ? "No." : whole ? "None seen." : "Not while it was watched."}</b> No event has moved a path {way} {q}

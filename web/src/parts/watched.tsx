@@ -1,6 +1,7 @@
 // How much of a span of time was watched. To have found nothing says nothing of the rest.
 import { count, millis, number, percent, period, span, when } from "../format";
 import { GapReason, type Gap, type Watched } from "../messages";
+import { eventLink } from "../router";
 
 const reasons: Record<GapReason, string> = {
   [GapReason.UNSPECIFIED]: "not watched",
@@ -55,6 +56,21 @@ function Checks({ watched: w }: { watched: Watched }) {
   );
 }
 
+/** The events that hit another equal-cost branch than these paths take. */
+function Exposures({ watched: { exposures } }: { watched: Watched }) {
+  return (
+    <>
+      {exposures.map((x) => (
+        <p class="note warn">
+          Exposed to <a href={eventLink(x.eventId, { round: String(x.round), show: "exposed" })}>event {String(x.eventId)}</a>,{" "}
+          {period(x)} UTC: {count(Number(x.paths), "path")}. It hit another equal-cost branch, which other flows to their
+          destinations take.
+        </p>
+      ))}
+    </>
+  );
+}
+
 /** The gaps are folded away unless open is set, as it should be beside an answer that found nothing. */
 export function Gaps({ watched: w, open }: { watched?: Watched; open?: boolean }) {
   if (!w) return null;
@@ -78,6 +94,7 @@ export function Gaps({ watched: w, open }: { watched?: Watched; open?: boolean }
         <p class="note">{allChecked(w) ? `Watched for all of ${time}.` : `Probing ran without a break from ${time}.`}</p>
       )}
       <Checks watched={w} />
+      <Exposures watched={w} />
     </>
   );
 }

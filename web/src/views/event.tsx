@@ -11,6 +11,7 @@ import { Await, Failure } from "../parts/loading";
 import { ProgressChart } from "../parts/progress";
 import { Figures, Headline, Impacts, Ledger, ledgerNote, Rounds, sampleNote } from "../parts/summary";
 import { Card, Choice } from "../parts/ui";
+import { Exposed } from "../parts/exposed";
 import { Gaps } from "../parts/watched";
 import { RoutersSaid } from "../parts/whose";
 import { showPaths } from "../place";
@@ -150,7 +151,13 @@ function Described({ d, latest, asked, params }: View & { d: Description }) {
 
 function Unwatched({ event: { id, round } }: { event: Event }) {
   const watched = useLive(`${id}/${round}`, 4000, (call) => api.getEvent({ id, round, watched: true }, call)).data?.watched;
-  return watched?.gaps.length ? <Gaps watched={watched} /> : null;
+  const exposure = watched?.exposures[0];
+  return (
+    <>
+      {!!watched?.gaps.length && <Gaps watched={{ ...watched, exposures: [] }} />}
+      {exposure && <Exposed exposure={exposure} />}
+    </>
+  );
 }
 
 /** The clipboard's own interface is closed to pages that are served without TLS. */

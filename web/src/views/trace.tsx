@@ -4,7 +4,7 @@ import { useRef, useState } from "preact/hooks";
 import { api } from "../api";
 import { asName, ending, packets, when } from "../format";
 import { useLive, type Live } from "../live";
-import type { GetRouteResponse } from "../messages";
+import { Stop, type GetRouteResponse } from "../messages";
 import { Await } from "../parts/loading";
 import { Card, Empty, Table } from "../parts/ui";
 import { pathLink, varied, type Params } from "../router";
@@ -12,7 +12,7 @@ import { traceTimeout } from "./path";
 
 export function TraceView({ params }: { params: Params }) {
   const probers = useLive("vantage points", 4000, (call) => api.listVantagePoints({}, call));
-  const [answer, setAnswer] = useState<Live<GetRouteResponse>>();
+  const [answer, setAnswer] = useState<Live<GetRouteResponse[]>>();
   const asking = useRef<AbortController>(undefined);
   // An answer belongs to the values that were sent, so it goes when they change.
   const forget = () => {
@@ -31,7 +31,14 @@ export function TraceView({ params }: { params: Params }) {
       packets: own.protocol || own.port || own.size ? own : undefined,
     };
     history.replaceState(history.state, "", varied({ from: req.vantagePoint, to: req.destination })); // for Back to fill the form in
-    api.trace(req, { signal, timeoutMs: traceTimeout }).then(
+    const flows = Number(form.get("flows"));
+    const traceAll = async () => {
+      const all: GetRouteResponse[] = [];
+      for (let flow = Math.min(flows, 1); flow <= flows; flow++)
+        all.push(await api.trace({ ...req, flow }, { signal, timeoutMs: traceTimeout }));
+      return all;
+    };
+    traceAll().then(
       (data) => signal.aborted || setAnswer({ data }),
       (thrown: unknown) => signal.aborted || setAnswer({ error: ConnectError.from(thrown) }),
     );
@@ -54,6 +61,7 @@ export function TraceView({ params }: { params: Params }) {
       </select>
       <input name="port" aria-label="Port" placeholder="Port" type="number" min={1} max={65535} />
       <input name="size" aria-label="Size in bytes" placeholder="Bytes" type="number" min={64} max={1500} />
+      <input name="flows" aria-label="Flows" placeholder="Flows" type="number" min={1} max={64} />
       <button disabled={answer && !answer.data && !answer.error}>Trace</button>
     </form>
   );
@@ -65,8 +73,28 @@ export function TraceView({ params }: { params: Params }) {
         tools={form}
         note="It needs an operator or admin token, and keeps within the budget."
       >
-        {answer && <Await live={answer} show={(res) => <Traced res={res} />} />}
+        {answer && <Await live={answer} show={(all) => (all.length > 1 ? <Flows all={all} /> : <Traced res={all[0]!} />)} />}
       </Card>
+    </>
+  );
+}
+
+/** Each route that the flows took, once. */
+function Flows({ all }: { all: GetRouteResponse[] }) {
+  const key = ({ route }: GetRouteResponse) => `${route!.stop} ${route!.hops}`;
+  return (
+    <>
+      {[...new Set(all.map(key))].map((its) => {
+        const alike = all.filter((res) => key(res) === its);
+        return (
+          <section key={its}>
+            <h3>
+              {alike.length} of {all.length} flows {alike[0]!.route!.stop === Stop.REACHED ? "arrived" : "did not arrive"}
+            </h3>
+            <Traced res={alike[0]!} />
+          </section>
+        );
+      })}
     </>
   );
 }
