@@ -117,11 +117,49 @@ def _balance() -> None:
 
 
 def ecmp() -> Checks:
-    """The core has two equal branches."""
+    """One of two equal core links drops everything, and no protocol notices."""
     provider.start("--protocol", "tcp", prepare=_balance)
     yield provider.coverage("customer=bank").get("balanced") == "3", "the bank is not told that its paths take one branch of several"
+    routes, port = cluster.current_routes(), network.ADDRESS["br1", "p2"]
+    lost = {path for path, hops in routes.items() if port in hops}
+    spared = next(n for n in range(8, 180) if not paths_to(network.target(n)) & lost)
+    drop("br1", 'iifname "to-p2" ip daddr 198.19.0.0/16', "prerouting")
+    yield until(lambda: firing("cut-off") and any(cluster.reported(r) == lost for r in cluster.rounds()), DUE), "the branch's paths are not one event"
+    event, label = cluster.events()[-1]["id"], f"--label=customer={provider.customer(spared)}"
+    yield set(cluster.paths("--exposed-by", event)) == set(routes) - lost, "the other branch's paths are not just those that are exposed"
+
+    def told() -> bool:
+        return all(f"Exposed to event {event}" in cluster.text(command, label, "--since=10m") for command in ("events", "report"))
+
+    yield told(), "a customer with no probe on that branch is not told"
+    flows = [json.loads(line)["route"] for line in sh("changewatch", "trace", "ams", network.target(spared), "--flows=16", "--json").splitlines()]
+    ways = {(route["hops"][1], route["stop"]) for route in flows}
+    yield ways == {(network.ADDRESS["p1", "pe1"], "STOP_REACHED"), (network.ADDRESS["p2", "pe1"], "STOP_GAP")}, f"16 flows do not show which drops: {ways}"
+    mend("br1")
+    yield until(lambda: not firing("cut-off"), DUE), "the alert stays open"
+    yield until(told, DUE), "the customer is no longer told once it is over"
+
+
+def return_path() -> Checks:
+    """Probes leave by the peer and replies come back by the transit, where our own border port drops them."""
+    def prepare() -> None:
+        network.vtysh("far", "configure terminal", "router bgp 64530", "address-family ipv4 unicast",
+                      f"neighbor {network.ADDRESS['tr', 'far']} weight 300", "end", "clear bgp * soft in")
+        need(until(lambda: "to-tr" in network.on("far", "ip", "route", "get", network.ADDRESS["ams", "pe1"])), "replies do not take the transit")
+
+    provider.start(prepare=prepare)
+    began = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    drop("br1", 'iifname "to-tr"')
+    yield until(lambda: firing("cut-off"), DUE), "it did not page"
+    time.sleep(20)
+    sides = [event["locality"] for event in cluster.events()]
+    yield [(side.get("direction_unknown"), side.get("neighbour")) for side in sides] == [(True, None)], f"the direction is taken as known: {sides}"
+    report = cluster.ask("report", "--by=neighbour", "--since", began)
+    yield not any("AS645" in row["name"] for row in report["rows"]), "a neighbour is charged"
+    yield not report["watched"].get("gaps"), "the sites are called cut off, though a customer answers"
 
 
 CASES: dict[str, Callable[[], Checks]] = {
     "ping-filter": ping_filter, "one-prefix": one_prefix, "priority": priority, "tcp-filter": tcp_filter, "ecmp": ecmp,
+    "return-path": return_path,
 }

@@ -30,6 +30,8 @@ type passage struct {
 	witnesses [cutOffTests]sighting
 	// spared is the last to have answered while the site seemed cut off. It is tested first: in a wide outage all the latest may be hit.
 	spared sighting
+	// near is the nearest that has lately answered. It is tested next, since it is the likeliest to lie short of an outage.
+	near aim
 	// gateway is the first hop. With no route to send them by it may drop all probes unanswered, but not one to itself.
 	gateway route.Addr
 	// gotOut is when a probe last did.
@@ -100,6 +102,9 @@ func (p *passage) heard(at lease.Mono, f *flight, r packet.Reply) {
 	if arrived && f.tracked {
 		if p.addWitness(at, f.dest); s.tests > 0 || f.dest == p.spared.addr {
 			p.spared = sighting{f.dest, at}
+		}
+		if f.ttl() <= p.near.ttl || !p.near.fresh(at+witnessLife/4) {
+			p.near = aim{sighting{f.dest, at}, f.ttl()}
 		}
 	}
 	place := slices.IndexFunc(s.routers[:], func(o sighting) bool { return o.addr == r.From || !o.addr.Answers() })
@@ -179,6 +184,10 @@ func (p *passage) test(now lease.Mono, permitted func(route.Addr) bool) (probe.O
 	if s.tests == 0 && p.spared.fresh(now) && permitted(p.spared.addr) {
 		s.tests++
 		return testOrder(p.spared.addr, route.MaxHops), true
+	}
+	if s.tests == 1 && p.near.fresh(now) && permitted(p.near.addr) {
+		s.tests++
+		return testOrder(p.near.addr, route.MaxHops), true
 	}
 	for i := range p.witnesses {
 		if w := p.witnesses[(s.tests+i)%len(p.witnesses)]; w.fresh(now) && permitted(w.addr) {
