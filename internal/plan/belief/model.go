@@ -263,6 +263,8 @@ type Estimate struct {
 	Chance float64
 	// Like counts the fair samples that had such a witness, and OnLeg those that also stood just as it does on its leg.
 	Like, OnLeg int
+	// Unsampled says that its origin has no witness.
+	Unsampled bool
 }
 
 // Estimate judges a row's paths to a class. Each record refines the one before, as far as it has the samples to.
@@ -282,7 +284,7 @@ func (m *Model) Estimate(r *Row, c atlas.Class) Estimate {
 		m.judged[s.key()] = chance
 	}
 	own := r.leg.records[s.key()]
-	e := Estimate{Chance: own.Rate(chance, 8), Like: m.ranked(w, w.rank).Total() + m.fresh.Total()/4, OnLeg: own.Total()}
+	e := Estimate{Chance: own.Rate(chance, 8), Like: m.ranked(w, w.rank).Total() + m.fresh.Total()/4, OnLeg: own.Total(), Unsampled: w.Nearness == SameProvider}
 	r.last.version, r.last.witness, r.last.Estimate = m.version, w, e
 	return e
 }

@@ -105,9 +105,9 @@ func (t *Part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question,
 	// A second sample of a class checks the first, so it must not share a TTL that may not have told.
 	witness, _ := q.model.Witness(g.row, g.class)
 	ownFirst := aim == toLearn && witness.Nearness >= belief.SameLegAndAlike && chance < 0.5 && len(q.tells.all) < enoughLessons || aim == toReturn || t.marks[i] == retry || t.marks[i] == stayed || t.Foreign(t.Dests[i]) || len(q.tells.all) == 0
-	// Its own TTL is worth nothing if the router that takes over is silent.
+	// Its own TTL is worth nothing if the router that takes over is silent, unless no other could show a stay.
 	mute := like != nil && !q.Cell.Past && like[-nearest].kind == untold
-	if x.ttls = spend.Onward(x.was, x.own); (ownFirst || aim == toLearn && !mute) && book(x.own) {
+	if x.ttls = spend.Onward(x.was, x.own); (ownFirst || aim == toLearn && (!mute || chance >= retractAt)) && book(x.own) {
 		return x, true
 	}
 	usable := func(ttl int) bool {
@@ -245,10 +245,14 @@ func (x *question) task(purpose probe.Purpose, fair bool, done func(reading)) sp
 		if f == nil || x.e.Over() {
 			return
 		}
+		drawnBy := x.drawnBy
 		if x.oneSided() {
 			fair, x.drawnBy = false, nil
 		}
 		i, found := x.member, x.read(now, f)
+		if drawnBy != nil {
+			drawnBy.yield.note(found == inPlace || found == gone, &f.Result)
+		}
 		switch {
 		case found == inPlace && !x.e.Ebbing(now):
 			x.record(now, i, f.Result.At, stayed, fair)

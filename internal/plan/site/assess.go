@@ -23,15 +23,6 @@ const (
 	settled  = 0.0003
 )
 
-// candidate is a group with what a sample of it is worth: the errors that it is likely to put right.
-type candidate struct {
-	part  *Part
-	group *group
-	worth float32
-}
-
-func byWorth(a, b candidate) int { return cmp.Compare(b.worth, a.worth) }
-
 // assess judges every group, and picks the samples for the next while.
 func (q *Inquiry) assess(now route.Time, while time.Duration) {
 	p := q.e.p
@@ -63,13 +54,13 @@ func (q *Inquiry) assess(now route.Time, while time.Duration) {
 		// A sample speaks for its origin and its leg, so only as many go out together as have been taken before.
 		g := c.group
 		_, near := q.model.Witness(g.row, g.class)
-		if origins[g.class.Origin] > near.Total() || legs[g.row.Leg] > 2*g.row.OnLeg().Total()+3 {
+		if origins[g.class.Origin] > near.Total() || near.Total() == 0 && q.e.awaits(now, g.class.Origin) || legs[g.row.Leg] > 2*g.row.OnLeg().Total()+3 {
 			continue
 		}
 		if i, ok := c.part.openMember(g); ok {
 			origins[g.class.Origin]++
 			legs[g.row.Leg]++
-			c.part.picks, c.part.worth = append(c.part.picks, i), float64(c.worth)
+			c.part.picks = append(c.part.picks, pick{i, c.worth, int32(near.Total())})
 			c.part.Rouse()
 			if q.picked++; q.picked == room {
 				break
@@ -126,9 +117,9 @@ func (q *Inquiry) tally(g *group) (wrong float64) {
 }
 
 // assess returns the part's best candidates, at most room of them.
-func (t *Part) assess(room int) (best []candidate) {
+func (t *Part) assess(room int) []candidate {
 	q, p := t.q, t.e.p
-	restate, bar := false, float32(0)
+	restate, best := false, shortlist{room: room}
 	var recanted []*group
 	t.picks, t.Assessed = t.picks[:0], true
 	met := t.witnessed()
@@ -197,14 +188,7 @@ func (t *Part) assess(room int) (best []candidate) {
 		if n := float64(g.row.OnLeg().Total()); n < 8 {
 			open += float64(q.legPaths[g.row.Leg]) / (2 * (1 + n) * (1 + n))
 		}
-		// Each shard has its own favourites, or all would ask the same origins at once.
-		luck := 0.25 + float32(term.Mix(term.Mix(uint32(g.class.Origin), uint32(p.Shard)), 1)>>24)/340
-		if worth := float32(wrong*open) * luck; worth > bar {
-			if best = append(best, candidate{t, g, worth}); len(best) > 8*room {
-				slices.SortFunc(best, byWorth)
-				best, bar = best[:2*room], best[2*room].worth
-			}
-		}
+		best.offer(candidate{t, g, float32(wrong * open)}, e.Unsampled)
 	}
 	if t.askRecanted(recanted); restate {
 		t.restate()
@@ -212,8 +196,7 @@ func (t *Part) assess(room int) (best []candidate) {
 		t.idle = 0
 		t.Rouse()
 	}
-	slices.SortFunc(best, byWorth)
-	return best[:min(len(best), 2*room)]
+	return best.take()
 }
 
 // askRecanted has the paths whose reports are about to be taken back probed first, if they are only a few.

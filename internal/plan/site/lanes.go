@@ -19,11 +19,12 @@ const auditsPerSecond = 400
 func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	for _, t := range a.parts {
 		if len(t.picks)+len(t.referred) > 0 {
-			weight, u := spend.LearnWeight/8.0, pace.Idle
+			u := pace.Idle
 			if t.presses() {
-				weight, u = a.v.Press(now, t.isBacklog(now), t.worth/float64(t.e.Size())), pace.Pressing
+				a.v.Press(now, t.isBacklog(now))
+				u = pace.Pressing
 			}
-			lanes = append(lanes, spend.Lane{Weight: weight, Next: func() (spend.Task, bool) { return t.nextSample(now, u) }})
+			lanes = append(lanes, spend.Samples(t.sampleWorth, func() (spend.Task, bool) { return t.nextSample(now, u) }))
 		}
 	}
 	a.testSwaps(now)
@@ -54,34 +55,6 @@ func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 		}
 	}
 	return lanes
-}
-
-func (t *Part) nextSample(now route.Time, u pace.Urgency) (spend.Task, bool) {
-	for len(t.referred) > 0 {
-		if i := term.Pop(&t.referred); t.marks[i] < silent && t.v.MayProbe(t.Dests[i]) {
-			if x, ok := t.ask(now, i, toLearn, pace.Urgent); ok {
-				return x.task(probe.Reach, false, nil), true
-			}
-		}
-	}
-	// A pick that waits for a busy router goes to the back, so that it holds up no other.
-	for refused := 0; refused < min(len(t.picks), 4*spend.Refusals); {
-		i := term.Pop(&t.picks)
-		if t.marks[i] >= silent || !t.v.MayProbe(t.Dests[i]) {
-			continue
-		}
-		deepest, j := t.deepest(i)
-		x, ok := deepest.ask(now, j, toLearn, u)
-		if !ok && deepest != t {
-			x, ok = t.ask(now, i, toLearn, u)
-		}
-		if ok {
-			t.q.sent, x.drawnBy = t.q.sent+1, t
-			return x.task(probe.Reach, true, nil), true
-		}
-		t.picks, refused = append(t.picks, i), refused+1
-	}
-	return spend.Task{}, false
 }
 
 // needsProbe reports whether a member should have a probe of its own, now that samples have done what they can.

@@ -21,8 +21,9 @@ type Part struct {
 	q *Inquiry
 	// ownStays counts the members that its own probes have found in place.
 	ownStays int32
-	// wrong is its part of the errors that the site expects, and worth those that the last of its picks would put right.
-	wrong, worth float64
+	// wrong is its part of the errors that the site expects.
+	wrong float64
+	yield yield
 
 	marks   []mark
 	groupOf []int32
@@ -40,9 +41,10 @@ type Part struct {
 	refused  roaring.Bitmap
 	passedOn bool
 
-	// picks are the members to sample next, the most useful last. unclear ones need a trace.
-	// referred ones have differed at some other check.
-	picks, unclear, referred []int32
+	// picks are the members to sample next, the most useful first.
+	picks []pick
+	// unclear members need a trace, and referred ones have differed at some other check.
+	unclear, referred []int32
 	// heavy are the members to verify first. The rest are gone round by a stride, and idle counts the steps since one needed a probe.
 	heavy                []int32
 	cursor, stride, idle int

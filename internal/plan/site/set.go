@@ -1,6 +1,7 @@
 package site
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type Set struct {
 	inquiries []*Inquiry
 	holdings  []*Holding // by the vantage point's index
 	word      *belief.Word
+	// asked holds until when the first sample of each origin is waited for.
+	asked map[atlas.Origin]route.Time
 	// refreshed is when the word last was.
 	refreshed route.Time
 	// wrong is the errors to be expected at all the sites.
@@ -52,7 +55,7 @@ type Holding struct {
 
 // Open begins the work for a report.
 func (p *Sampler) Open(r *report.Report) *Set {
-	p.sets[r.Footprint] = &Set{Report: r, p: p, word: p.newWord()}
+	p.sets[r.Footprint] = &Set{Report: r, p: p, word: p.newWord(), asked: map[atlas.Origin]route.Time{}}
 	return p.sets[r.Footprint]
 }
 
@@ -115,6 +118,7 @@ func (e *Set) Step(now route.Time) {
 	if e.wrong = 0; now.Sub(e.refreshed) >= time.Second {
 		e.refreshed = now
 		e.word.Refresh()
+		maps.DeleteFunc(e.asked, func(_ atlas.Origin, until route.Time) bool { return until <= now })
 		for i := 0; e.Wide() && now.Sub(e.Began) < term.Pursuit && !e.Stirring(now) && i < len(e.Accounts()); i++ {
 			e.Accounts()[i].Reconcile()
 		}

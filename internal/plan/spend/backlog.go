@@ -19,9 +19,6 @@ const (
 type backlog struct {
 	// at is when the vantage point last had one.
 	at route.Time
-	// best is the highest worth of any site's samples, as of bestAt.
-	best   float64
-	bestAt route.Time
 	// bursts and rechecks are the times until which their trickles are spent.
 	bursts, rechecks route.Time
 }
@@ -32,21 +29,11 @@ func (v *Prober) IsBacklog(groups int) bool { return groups > backlogSeconds*v.b
 // HasBacklog reports whether a site with that many has just pressed.
 func (v *Prober) HasBacklog(now route.Time) bool { return now.Sub(v.backlog.at) < time.Second }
 
-// Press says that a site needs all the samples that the vantage point can take, and returns the weight of their lane.
-// Worth is the share of its event that one is expected to put right. In a backlog the weight falls steeply with that,
-// so that all the vantage point's sites get equally far down their lists.
-func (v *Prober) Press(now route.Time, isBacklog bool, worth float64) float64 {
-	const least = 1.0 / 8
-	b := &v.backlog
+// Press says that a site needs all the samples that the vantage point can take.
+func (v *Prober) Press(now route.Time, isBacklog bool) {
 	if v.shares.pressed = now; isBacklog {
-		b.at = now
+		v.backlog.at = now
 	}
-	if !v.HasBacklog(now) || worth >= b.best || now.Sub(b.bestAt) > time.Second {
-		b.best, b.bestAt = worth, now
-		return LearnWeight
-	}
-	part := worth / b.best
-	return LearnWeight * max(part*part*part, least)
 }
 
 // trickle returns a share of the budget, or what a backlog leaves of it.

@@ -35,6 +35,7 @@ var PerTrace = 1 / float64(probe.Order{Kind: probe.Remap}.Cost())
 type Lane struct {
 	Weight float64
 	Next   NextTask
+	worth  func() float64
 }
 
 func (p *Spender) draw(lanes []Lane) int {
@@ -91,9 +92,9 @@ func (v *Prober) Orders(now route.Time, backlog probe.Backlog, work source) (ord
 	}
 	var lanes []Lane
 	if len(v.urgent) > 0 {
-		lanes = append(lanes, Lane{urgentWeight, v.retries.charge(v.withinCap(now, &v.urgent))})
+		lanes = append(lanes, Lane{Weight: urgentWeight, Next: v.retries.charge(v.withinCap(now, &v.urgent))})
 	}
-	for lanes = work.Lanes(now, lanes); room > 0 && len(lanes) > 0; {
+	for lanes = v.joinQueue(now, work.Lanes(now, lanes)); room > 0 && len(lanes) > 0; {
 		i := v.p.draw(lanes)
 		if t, ok := lanes[i].Next(); ok {
 			give(t)
