@@ -108,7 +108,7 @@ func TestARestartForgetsStaysAndKeepsMoves(t *testing.T) {
 	s, early, late := newSite(1), path{origin: 1}, path{origin: 50}
 	s.Add(belief.Sample{Row: s.row(early), Class: early.class(), Moved: true, Fair: true})
 	s.Add(belief.Sample{Row: s.row(late), Class: late.class(), Fair: true})
-	s.Restart()
+	s.Restart(0)
 	_, moves := s.Witness(s.row(early), early.class())
 	if _, stays := s.Witness(s.row(late), late.class()); moves.Moved != 1 || stays.Total() > 0 || s.Fresh().Total() > 0 {
 		t.Errorf("the move's witness is %v, the stay's %v, and the site's count %v", moves, stays, s.Fresh())

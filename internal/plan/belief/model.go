@@ -7,6 +7,8 @@ package belief
 
 import (
 	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
 // Leg is a hash of the hops by which a path enters, crosses and leaves the hop's AS.
@@ -19,6 +21,8 @@ type Source uint32
 type Sample struct {
 	Row   *Row
 	Class atlas.Class
+	Dest  routeset.Dest
+	At    route.Time
 	Moved bool
 	// Fair says that it would have been counted whatever it showed. Others speak for their own cells, and for no rate.
 	Fair bool
@@ -111,6 +115,7 @@ type Model struct {
 	sources map[Source]*Count
 	cells   map[cellKey]Count
 	sampled map[atlas.Origin]bool
+	log     []entry
 	// judged holds the chance of each standing, as of a version.
 	judged   map[key]float64
 	judgedAt int
@@ -211,6 +216,16 @@ func (m *Model) Add(s Sample) {
 	m.version++
 	r := s.Row
 	w, count := m.Witness(r, s.Class)
+	m.log = append(m.log, entry{s, w, count})
+	m.count(entry{s, w, count})
+	// A stay speaks of its destination only where others do move.
+	if s.Moved || (r.leg.moves() || r.leg.Total() < 3) && r.source.moves() || len(m.sources) == 1 && m.fresh.Moved > 0 && r.leg.Total() < 3 {
+		m.word.add(s)
+	}
+}
+
+func (m *Model) count(e entry) {
+	s, r, w, count := e.Sample, e.Row, e.witness, e.count
 	against := count.Total() > 0 && (count.Moved > count.Stayed) != s.Moved
 	if s.Fair {
 		m.score(r, w, count, s.Moved, against)
@@ -222,11 +237,11 @@ func (m *Model) Add(s Sample) {
 	if w.Nearness < Twin || against && count.Total() <= 2 {
 		r.source.Add(s.Moved)
 	}
-	// A stay speaks of its destination only where others do move.
-	if s.Moved || (r.leg.moves() || r.leg.Total() < 3) && r.source.moves() || len(m.sources) == 1 && m.fresh.Moved > 0 && r.leg.Total() < 3 {
-		m.word.add(s.Class, s.Moved)
-	}
-	for _, key := range cellsOf(r, s.Class) {
+	m.mark(s)
+}
+
+func (m *Model) mark(s Sample) {
+	for _, key := range cellsOf(s.Row, s.Class) {
 		bump(m.cells, key, s.Moved)
 	}
 	m.sampled[s.Class.Origin] = true
@@ -320,18 +335,4 @@ func (m *Model) Summary(word *Word) *Model {
 	s := New(word, m.fresh)
 	s.surprises, s.expected = m.surprises, m.expected
 	return s
-}
-
-// Restart forgets every stay, and every rate, since those were taken while routers were still converging.
-func (m *Model) Restart() {
-	m.version++
-	m.record = newRecord(Count{})
-	for _, l := range m.legs {
-		*l = leg{Count: Count{Moved: min(l.Moved, 1)}}
-	}
-	for _, s := range m.sources {
-		*s = Count{Moved: min(s.Moved, 1)}
-	}
-	dropStays(m.cells)
-	m.word.forgetStays()
 }

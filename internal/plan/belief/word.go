@@ -13,6 +13,7 @@ type Word struct {
 	origins   map[atlas.Origin]Count
 	// alike and ranked know a class by its first destination.
 	alike map[routeset.Dest]Count
+	stays []stay
 	cones cones
 	// ranked saves adding up a class's weights for each of its groups. A rank holds for one edition.
 	ranked   map[routeset.Dest]*ranking
@@ -34,7 +35,11 @@ func NewWord(upstreams func(atlas.Class) []alike.Upstream) *Word {
 	}
 }
 
-func (w *Word) add(c atlas.Class, moved bool) {
+func (w *Word) add(s Sample) {
+	c, moved := s.Class, s.Moved
+	if !moved {
+		w.stays = append(w.stays, stay{c, s.At})
+	}
 	// A class has one say in the cones, and another if it moves after all.
 	if was := w.alike[c.Alike]; was.Total() == 0 || moved && was.Moved == 0 {
 		w.cones.learn(w.ranking(c).traits, moved)
@@ -74,20 +79,4 @@ func bump[K comparable](counts map[K]Count, key K, moved bool) {
 	c := counts[key]
 	c.Add(moved)
 	counts[key] = c
-}
-
-// forgetStays keeps only the moves.
-func (w *Word) forgetStays() {
-	dropStays(w.origins)
-	dropStays(w.alike)
-	w.cones.doubt()
-	w.edition++
-}
-
-func dropStays[K comparable](counts map[K]Count) {
-	for key, c := range counts {
-		if counts[key] = (Count{Moved: c.Moved}); c.Moved == 0 {
-			delete(counts, key)
-		}
-	}
 }

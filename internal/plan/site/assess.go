@@ -93,9 +93,9 @@ func (t *Part) presses() bool {
 	return t.q.urgency() > pressing && t.wrong > settled*float64(t.e.Size())
 }
 
-// isBacklog reports whether it presses with more groups than its vantage point can soon sample.
+// isBacklog reports whether it presses with more groups than its vantage point can soon sample. Until its event is shown, traces matter more.
 func (t *Part) isBacklog(now route.Time) bool {
-	return t.v.IsBacklog(len(t.groups)) && t.q.Age(now) < term.Pursuit && t.presses()
+	return t.v.IsBacklog(len(t.groups)) && t.e.Opened != 0 && t.q.Age(now) < term.Pursuit && t.presses()
 }
 
 // runsDry reports whether a backlog's picks, which were made for some while, have run out. The site is then assessed

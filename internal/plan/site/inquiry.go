@@ -1,6 +1,7 @@
 package site
 
 import (
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/belief"
@@ -71,17 +72,21 @@ func (e *Set) newInquiry(s *scene.Site) *Inquiry {
 	return q
 }
 
-// restart forgets every stay.
-func (q *Inquiry) restart() {
+// restart forgets the stays up to a time.
+func (q *Inquiry) restart(until route.Time) {
 	if q.concluded {
 		return
 	}
-	q.model.Restart()
-	q.stale, q.stays, q.firstAssessed = true, nil, 0
+	q.model.Restart(until)
+	q.stays = slices.DeleteFunc(q.stays, func(s stay) bool { return s.at <= until || s.marks[s.member] != stayed })
+	q.stale, q.firstAssessed = true, 0
 	for _, part := range q.parts {
 		if part != nil {
 			part.forgetStays()
 		}
+	}
+	for _, s := range q.stays {
+		s.set(s.member, stayed)
 	}
 }
 
@@ -162,7 +167,7 @@ func (q *Inquiry) count(row *belief.Row, d routeset.Dest, at route.Time, moved, 
 			return
 		}
 	}
-	q.model.Add(belief.Sample{Row: row, Class: q.e.p.Atlas.Class(d), Moved: moved, Fair: fair})
+	q.model.Add(belief.Sample{Row: row, Class: q.e.p.Atlas.Class(d), Dest: d, At: at, Moved: moved, Fair: fair})
 	if q.stale = true; moved {
 		q.SawAway(at)
 		q.e.NoteMoved(d)

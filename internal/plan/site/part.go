@@ -165,7 +165,7 @@ func (t *Part) record(now route.Time, i int32, at route.Time, m mark, fair bool)
 		if t.TakeOver(t.Dests[i]) {
 			t.Amend()
 		}
-		q.noteStay(now, t, i)
+		q.noteStay(now, t, i, at)
 	}
 	if m.open() || was.moved() || was == m {
 		return

@@ -13,8 +13,8 @@ import (
 // stay is a member that was in place, and when to ask it again: its router may not have heard yet.
 type stay struct {
 	*Part
-	member int32
-	due    route.Time
+	member  int32
+	at, due route.Time
 }
 
 const (
@@ -23,9 +23,9 @@ const (
 	mostStays         = 4096
 )
 
-func (q *Inquiry) noteStay(now route.Time, t *Part, i int32) {
+func (q *Inquiry) noteStay(now route.Time, t *Part, i int32, at route.Time) {
 	if age := now.Sub(q.Seen); age < term.Converging && len(q.stays) < mostStays {
-		q.stays = append(q.stays, stay{t, i, now.Add(min(max(age, 1500*time.Millisecond), term.Converging/4))})
+		q.stays = append(q.stays, stay{t, i, at, now.Add(min(max(age, 1500*time.Millisecond), term.Converging/4))})
 	}
 }
 

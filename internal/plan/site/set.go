@@ -2,6 +2,7 @@ package site
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -90,7 +91,7 @@ func (e *Set) UpdateSites(named []*scene.Site) {
 		if q == nil {
 			q = e.newInquiry(s)
 		} else if s.Restarted > q.restarted {
-			q.restart()
+			q.restart(q.model.Converged(s.Restarted))
 		}
 		q.restarted = s.Restarted
 	}
@@ -155,7 +156,7 @@ func (e *Set) Place(a *report.Account, latecomers []routeset.Dest) {
 func (e *Set) DistrustStays() {
 	for _, q := range e.inquiries {
 		if q.First.Stayed == 0 {
-			q.restart()
+			q.restart(math.MaxInt64)
 		}
 	}
 }

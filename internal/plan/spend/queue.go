@@ -24,7 +24,7 @@ func (v *Prober) joinQueue(now route.Time, lanes []Lane) []Lane {
 	if len(queue) == 0 {
 		return lanes
 	}
-	return append(lanes, Lane{Weight: v.queueWeight(now), Next: func() (Task, bool) {
+	return append(lanes, Lane{Weight: v.queueWeight(now, lanes), Next: func() (Task, bool) {
 		for len(queue) > 0 {
 			best, most := 0, 0.0
 			for i, l := range queue {
@@ -41,10 +41,16 @@ func (v *Prober) joinQueue(now route.Time, lanes []Lane) []Lane {
 	}})
 }
 
-func (v *Prober) queueWeight(now route.Time) float64 {
+func (v *Prober) queueWeight(now route.Time, others []Lane) float64 {
 	switch {
 	case v.HasBacklog(now):
-		return 4 * LearnWeight
+		// However many other lanes there are, they share what is left.
+		const times = 12
+		total := 1.0
+		for _, l := range others {
+			total += l.Weight
+		}
+		return times * total
 	case v.IsPressed(now):
 		return 2 * LearnWeight
 	}
