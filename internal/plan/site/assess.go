@@ -179,6 +179,10 @@ func (t *Part) assess(room int) []candidate {
 		if t.v.Offline() {
 			continue
 		}
+		// What another of the event's sites reports is not missing.
+		if len(t.parts) > 1 && g.standing != inferredMoved && t.marks[g.first].open() && t.BelievesMoved(t.Dests[g.first]) {
+			wrong, q.wrong, q.missing = wrong/16, q.wrong-open*wrong, q.missing-open*wrong
+		}
 		// Whole sources go their own way, so the others' samples are no reason to leave one out.
 		if n := float64(g.row.FromSource().Total()); n < 6 && q.model.Fresh().Stayed > 0 {
 			unknown := 0.2 / ((1 + n) * (1 + n))

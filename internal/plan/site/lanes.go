@@ -48,10 +48,13 @@ func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 		}
 		if len(t.unclear) > 0 || len(t.q.tells.all) < enoughLessons && now.Sub(t.q.Seen) < term.Converging && t.q.Cell.Wide() {
 			next := a.v.ForLessons(now, func() (spend.Task, bool) { return t.nextLesson(now) })
+			lane := spend.Lane{Weight: spend.SuspectWeight * spend.PerTrace, Next: next}
 			if len(t.q.tells.all) >= fewLessons {
-				next = a.v.Rest(now, next)
+				lane.Next = a.v.Rest(now, next)
+			} else if t.isBacklog(now) {
+				lane = spend.Samples(func() float64 { return 1 }, next) // they open other TTLs to its samples
 			}
-			lanes = append(lanes, spend.Lane{Weight: spend.SuspectWeight * spend.PerTrace, Next: next})
+			lanes = append(lanes, lane)
 		}
 	}
 	return lanes

@@ -42,7 +42,7 @@ func (q *Inquiry) recheck(now route.Time) {
 		if s.marks[s.member] != stayed || s.v.Offline() || !s.v.MayProbe(s.Dests[s.member]) {
 			continue
 		}
-		if !s.v.AffordsRecheck(now, s.e.Stirring(now), !s.e.Young(now)) {
+		if !s.v.AffordsRecheck(now, s.e.Stirring(now) && !s.v.HasBacklog(now), !s.e.Young(now)) {
 			q.stays = append(q.stays, s)
 			return
 		}
