@@ -53,3 +53,14 @@ func TestABacklogOfSamplesGoesBeforeTheTestsOfSwaps(t *testing.T) {
 		w.awaitReach(time.Minute, w.awaitEvent(20*second, 1), moves)
 	})
 }
+
+// Each origin's paths leave the site by five links, so they are five groups. One sample speaks for them all.
+func TestAnOriginIsSampledOnce(t *testing.T) {
+	layout := func(p path) string { return fmt.Sprintf("v-%s a1 w1 x-%d y-%d", p.vp, p.dest%5, p.origin()) }
+	moves := func(p path) bool { return uint32(p.origin())*0x9e3779b1>>31 == 0 }
+	play(t, setup{layout: layout, vps: 1, dests: 30000, budget: 200}, func(w *world) {
+		w.run(warmUp)
+		w.reroute(moves, "w1", "d1")
+		w.awaitReach(28*second, w.awaitEvent(20*second, 1), moves)
+	})
+}

@@ -1,7 +1,9 @@
 package plan_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,4 +42,30 @@ func (w *world) wantWithinCap(limit int, window time.Duration) {
 	if most > limit*int(window/second+1) {
 		w.Errorf("a router had %d probes in %s, and the cap is %d a second", most, window, limit)
 	}
+}
+
+// Eight links fail, and their detours meet at one router, which has an address for each.
+func TestTheProbesOfMovedPathsKeepToTheHopCap(t *testing.T) {
+	const limit, links = 100, 8
+	layout := func(p path) string {
+		return fmt.Sprintf("v-%s a-%[1]s w-%d x-%d y-%[3]d z-%[3]d q-%[3]d r-%[3]d s-%[3]d", p.vp, p.origin()%links, p.origin())
+	}
+	play(t, setup{layout: layout, vps: 6, shards: 2, dests: 2400, budget: 300, plan: plan.Config{HopCap: limit}}, func(w *world) {
+		w.run(warmUp)
+		for link := range links {
+			w.reroute(everywhere, fmt.Sprint("w-", link), fmt.Sprintf("b-%d d-%[1]d e1", link))
+		}
+		w.awaitEvent(20*second, 1)
+		w.run(5 * second)
+		before, got := len(w.sent), 0
+		w.run(10 * second)
+		for _, p := range w.sent[before:] {
+			if strings.HasPrefix(w.spell(p.hop), "d-") {
+				got++
+			}
+		}
+		if got > 11*limit {
+			w.Errorf("the router had %d probes in 10s, and the cap is %d a second", got, limit)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"changewatch.dev/changewatch/internal/plan/alike"
 	"changewatch.dev/changewatch/internal/plan/atlas"
@@ -172,5 +173,27 @@ func TestStaysFromASourceWithOnlyStrayMovesAreNoWitness(t *testing.T) {
 	asked := path{source: 2, leg: 2, origin: origins - 1}
 	if w, count := s.Witness(s.row(asked), asked.class()); count.Total() > 0 {
 		t.Errorf("its witness is %v, with %v", w, count)
+	}
+}
+
+// A stay of the fifth second is found to have moved in the twentieth. Those of the tenth are as good as any later ones.
+func TestARestartKeepsTheStaysFromAfterTheLastThatMoved(t *testing.T) {
+	s, refuted, early, late := newSite(1), path{origin: 1}, path{origin: 50}, path{origin: 100}
+	at := func(seconds time.Duration) route.Time { return route.Time(1).Add(seconds * time.Second) }
+	add := func(p path, seconds time.Duration, moved bool) {
+		s.Add(belief.Sample{Row: s.row(p), Class: p.class(), Dest: p.class().Alike, At: at(seconds), Moved: moved, Fair: true})
+	}
+	add(refuted, 5, false)
+	add(early, 6, false)
+	add(late, 10, false)
+	add(refuted, 20, true)
+	s.Restart(s.Converged(at(21)))
+	for p, want := range map[path]belief.Count{refuted: {Moved: 1}, early: {}, late: {Stayed: 1}} {
+		if _, got := s.Witness(s.row(p), p.class()); got != want {
+			t.Errorf("the witness of %v is %v, want %v", p, got, want)
+		}
+	}
+	if s.Converged(at(30)) != at(30) {
+		t.Error("a stay that was forgotten dates the next restart")
 	}
 }

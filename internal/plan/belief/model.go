@@ -201,6 +201,16 @@ func (m *Model) witness(n Nearness, count Count, c atlas.Class) Witness {
 // Rate returns the share of the site's cells that have moved.
 func (m *Model) Rate() float64 { return m.fresh.Rate(0.5, 0.6) }
 
+// Noise returns the chance that tells nothing, at a site where no more have moved than stale imports would explain.
+// Over millions of paths it would add up to a large event, which no number of samples could find.
+func (m *Model) Noise() float64 {
+	const many = 500
+	if m.fresh.Total() < many || m.fresh.lean() != stayedSurely {
+		return 0
+	}
+	return 2 * m.Rate()
+}
+
 // Fresh returns the count behind Rate.
 func (m *Model) Fresh() Count { return m.fresh }
 

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/plan/belief"
@@ -32,6 +33,7 @@ type question struct {
 	toEnd bool
 	// drawnBy is the part, if any, that picked it as a sample. That may be at an earlier hop.
 	drawnBy *Part
+	booking spend.Booking
 }
 
 // aim says what a check is for.
@@ -86,6 +88,9 @@ func (t *Part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question,
 		if chance < 0.9 && !p.spend.Pacer.Free(now, old, u) || chance > 0.1 && aim != toReturn && !p.spend.Pacer.Free(now, next, u) {
 			return false
 		}
+		if x.booking = x.bookingAt(ttl, chance); u < pace.Urgent && !p.spend.Fits(now, u, x.booking) {
+			return false
+		}
 		p.spend.Pacer.Book(now, old, 1-chance, q.rate())
 		p.spend.Pacer.Book(now, next, chance, q.rate())
 		return true
@@ -134,6 +139,23 @@ func (t *Part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question,
 	// Verifying would take the replies that samples need.
 	x.sure = true
 	return x, !ownFirst && (aim == toVerify || mute) && book(x.own)
+}
+
+// bookingAt returns where the check is expected to end if it asks a TTL.
+func (x *question) bookingAt(ttl int, chance float64) spend.Booking {
+	p := x.e.p
+	b := spend.Booking{Forecast: &x.e.checks[min(ttl-x.hop-nearest, offsets-1)]}
+	if chance < 0.9 || x.aim == toReturn {
+		b.Hits = p.spend.Hits(1-chance, x.was.At(ttl))
+	}
+	if chance > 0.1 {
+		b.Hits = append(b.Hits, p.spend.Hits(chance, x.moved)...)
+	}
+	if !x.q.Dark {
+		b.Silence[0] = 0xff
+		binary.BigEndian.PutUint64(b.Silence[8:], uint64(x.e.ID))
+	}
+	return b
 }
 
 // reading is what a check showed.
@@ -241,7 +263,7 @@ func (x *question) tellsBeyond(ttl int) bool {
 
 // task returns the check, whose result is recorded for the member. Then done, if set, hears what it showed.
 func (x *question) task(purpose probe.Purpose, fair bool, done func(reading)) spend.Task {
-	return spend.CheckTask(x.Dests[x.member], x.ttls, purpose, func(now route.Time, f *shard.Finding) {
+	t := spend.CheckTask(x.Dests[x.member], x.ttls, purpose, func(now route.Time, f *shard.Finding) {
 		if f == nil || x.e.Over() {
 			return
 		}
@@ -291,6 +313,8 @@ func (x *question) task(purpose probe.Purpose, fair bool, done func(reading)) sp
 			done(found)
 		}
 	})
+	t.Booking = x.booking
+	return t
 }
 
 // unseenRouter stands for the router, silent or not yet met, at some distance from a site.

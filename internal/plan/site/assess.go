@@ -27,6 +27,7 @@ const (
 func (q *Inquiry) assess(now route.Time, while time.Duration) {
 	p := q.e.p
 	q.stale, q.assessed, q.expected, q.missing, q.wrong = false, now, 0, 0, 0
+	q.noise = q.model.Noise()
 	q.e.Retell()
 	q.firstAssessed = cmp.Or(q.firstAssessed, now)
 	var all []candidate
@@ -107,6 +108,9 @@ func (q *Inquiry) runsDry(now route.Time, while time.Duration) bool {
 // tally adds a group's open members to the site's totals, and returns the chance that its standing is wrong.
 func (q *Inquiry) tally(g *group) (wrong float64) {
 	open, chance := float64(g.open), float64(g.chance)
+	if chance < q.noise {
+		return 0
+	}
 	if q.expected += open * chance; g.standing == inferredMoved {
 		wrong = 1 - chance
 	} else {

@@ -45,6 +45,8 @@ type Inquiry struct {
 	firstAssessed, assessed route.Time
 	// expected is how many of its paths have moved, missing how many of those are not reported, and wrong the errors of both kinds.
 	expected, missing, wrong float64
+	// noise is the chance below which a path counts for none of those.
+	noise float64
 	// picked and sent count the latest assessment's picks, and those of them that went out.
 	picked, sent int
 

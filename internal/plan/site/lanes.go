@@ -138,7 +138,8 @@ func (t *Part) trace(now route.Time, i int32, u pace.Urgency, purpose probe.Purp
 		}
 	}
 	// A remap asks the hops at the edge of a change twice.
-	if !p.spend.Book(now, u, q.rate()/2, hops...) {
+	booking := spend.Booking{Forecast: &t.e.traces}
+	if u < pace.Urgent && !p.spend.Fits(now, u, booking) || !p.spend.Book(now, u, q.rate()/2, hops...) {
 		return spend.Task{}, false
 	}
 	guessed := t.group(i).row.Source == predicted
@@ -146,6 +147,7 @@ func (t *Part) trace(now route.Time, i int32, u pace.Urgency, purpose probe.Purp
 		ttl = 0
 	}
 	job := spend.TraceTask(t.Dests[i], ttl, purpose)
+	job.Booking = booking
 	job.Done = func(now route.Time, f *shard.Finding) {
 		switch {
 		case f == nil || t.e.Over() || t.marks[i] == traced:

@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/alike"
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/belief"
+	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/plan/report"
 	"changewatch.dev/changewatch/internal/plan/scene"
@@ -29,6 +30,9 @@ type Set struct {
 	word      *belief.Word
 	// asked holds until when the first sample of each origin is waited for.
 	asked map[atlas.Origin]route.Time
+	// checks and traces learn which routers the probes of moved paths end at, the former for each distance from a site.
+	checks [offsets]pace.Forecast
+	traces pace.Forecast
 	// refreshed is when the word last was.
 	refreshed route.Time
 	// wrong is the errors to be expected at all the sites.

@@ -5,7 +5,9 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/evidence"
+	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -49,11 +51,17 @@ func (x *question) holdProof(now route.Time, f *shard.Finding) {
 	// Beyond the branch nearly every sample shows a swap of its own, and a burst for each would leave few probes for samples.
 	// A balancer shows only a few swaps, and each of them often.
 	const few, often = 16, 32
-	if !x.v.HasBacklog(now) || len(q.swaps) <= few || len(test.waiting) >= often {
+	if (!x.v.HasBacklog(now) || len(q.swaps) <= few || len(test.waiting) >= often) && test.fits(now) {
 		test.send(now)
 	} else if len(test.waiting) == 1 {
 		x.swapsDue = append(x.swapsDue, test)
 	}
+}
+
+// fits reports whether the router that will get the burst has room for it.
+func (t *swapTest) fits(now route.Time) bool {
+	p := t.waiting[0].e.p
+	return p.spend.Pacer.Free(now, p.Router(t.to), pace.Urgent) && p.spend.Fits(now, pace.Idle, spend.Booking{Hits: p.spend.Hits(evidence.Burst, t.to)})
 }
 
 // send has the latest path that showed the swap put to the test, once.
@@ -70,7 +78,7 @@ func (t *swapTest) send(now route.Time) {
 
 // testSwaps catches up with the tests that were put off. While paths return, the old hop's reply would be taken for a balancer's.
 func (a *Holding) testSwaps(now route.Time) {
-	for len(a.swapsDue) > 0 && !a.v.HasBacklog(now) && !a.e.Stirring(now) && (a.swapsDue[0].sent || a.v.AffordsBurst(now, evidence.Burst)) {
+	for len(a.swapsDue) > 0 && !a.v.HasBacklog(now) && !a.e.Stirring(now) && (a.swapsDue[0].sent || a.swapsDue[0].fits(now) && a.v.AffordsBurst(now, evidence.Burst)) {
 		term.Pop(&a.swapsDue).send(now)
 	}
 }

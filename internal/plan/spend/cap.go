@@ -1,6 +1,7 @@
 package spend
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,100 +13,156 @@ import (
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
-// Nobody knows which routers a new path will meet. So its order is booked against the cap at the likeliest, and its result
-// moves that to those which answered. The results of all other work are counted too, and discovery takes what they leave.
+// Every order is booked against the cap at the routers that are likely to get its probes, and its result moves that to
+// those which did. So work that can wait takes only what all the rest leaves of a router's cap.
 
 // probesPerHop is what a trace sends to a hop that it asks again.
 const probesPerHop = 2
 
-// booking is what an order has been booked for.
-type booking struct {
-	hops []route.Addr
-	each float64
+// Booking is where an order's probes are expected to end.
+type Booking struct {
+	Hits []pace.Hit
+	// Forecast, if set, adds where those of its like have, and learns from this one.
+	Forecast *pace.Forecast
+	// Silence, if set, stands for the router of the probes that get no reply.
+	Silence route.Addr
+	// foreseen is how many of the hits are not the forecast's.
+	foreseen int
 }
 
-// capName returns the address by which the cap knows a hop's router.
-func (p *Spender) capName(hop route.Addr) route.Addr {
-	if id := p.Router(hop); id != 0 {
-		return p.Table.Hop(id)
-	}
-	return hop
+// Hit returns some probes at a hop.
+func (p *Spender) Hit(hop route.Addr, probes float64) pace.Hit {
+	return pace.Hit{Router: p.names.of(p.Term, hop), Hop: hop, Probes: probes}
 }
 
-// capped reports whether the cap leaves no room for a probe at one of some hops.
-func (p *Spender) capped(now route.Time, hops ...route.Addr) bool {
-	return slices.ContainsFunc(hops, func(hop route.Addr) bool { return hop.Answers() && !p.cap.Free(now, p.capName(hop), pace.Idle) })
-}
-
-func (p *Spender) charge(now route.Time, probes float64, hops ...route.Addr) {
+// Hits returns so many probes at each hop that answers.
+func (p *Spender) Hits(probes float64, hops ...route.Addr) (hits []pace.Hit) {
 	for _, hop := range hops {
 		if hop.Answers() {
-			p.cap.Book(now, p.capName(hop), hop, probes)
+			hits = append(hits, p.Hit(hop, probes))
 		}
 	}
+	return hits
+}
+
+// Fits reports whether the cap has room for an order.
+func (p *Spender) Fits(now route.Time, u pace.Urgency, b Booking) bool {
+	full := func(h pace.Hit) bool { return !p.cap.Free(now, h.Router, u) }
+	return !slices.ContainsFunc(b.Forecast.Hits(), full) && !slices.ContainsFunc(b.Hits, full)
+}
+
+func (p *Spender) charge(now route.Time, times float64, hits []pace.Hit) {
+	for _, h := range hits {
+		p.cap.Book(now, h.Router, h.Hop, times*h.Probes)
+	}
+}
+
+// likely returns the booking of a task that brings none: its stored hops, or those that have lately answered in their place.
+func (v *Prober) likely(t *Task) Booking {
+	var buf [route.MaxHops + 1]route.Addr
+	r, _ := v.Routes.Route(t.Dest, buf[:0])
+	hops := []route.Addr{r.At(int(t.TTLs[0]))}
+	if t.Kind != probe.Check {
+		hops = Around(r, int(t.TTLs[0]))
+	}
+	var b Booking
+	for _, hop := range hops {
+		if hop.Answers() {
+			b.Hits = append(b.Hits, v.p.Hit(v.p.standIn(hop), 1))
+		}
+	}
+	return b
+}
+
+func (p *Spender) standIn(stored route.Addr) route.Addr { return cmp.Or(p.standIns[stored], stored) }
+
+// bookCap counts a task's probes as its order is given.
+func (v *Prober) bookCap(now route.Time, t *Task) {
+	b := &t.Booking
+	if b.Hits == nil && b.Forecast == nil {
+		*b = v.likely(t)
+	}
+	b.foreseen, b.Hits = len(b.Hits), append(slices.Clip(b.Hits), b.Forecast.Hits()...)
+	v.p.charge(now, 1, b.Hits)
+}
+
+// settleCap corrects an order's booking by its result.
+func (v *Prober) settleCap(now route.Time, b Booking, f *shard.Finding) {
+	p, r := v.p, &f.Result
+	hits := p.scratch[:0]
+	switch {
+	case r.Trace != nil:
+		hits = p.traceHits(f, hits)
+	case r.Unanswered > 0 && b.Silence.Answers():
+		hits = append(hits, pace.Hit{Router: b.Silence, Hop: b.Silence, Probes: 1})
+	case r.Unanswered > 0:
+		b.Hits = nil // the router may only have been out of replies
+	}
+	if r.Trace == nil && r.Hop.Answers() && r.Hop != r.Dest {
+		hits = append(hits, p.Hit(r.Hop, 1))
+		if f.Verdict == shard.Confirmed {
+			delete(p.standIns, r.Hop)
+		} else if was := v.Stored(f.Dest).At(int(r.TTL)); was.Answers() && was != r.Hop {
+			p.standIns[was] = r.Hop
+		}
+	}
+	p.charge(now, -1, b.Hits)
+	p.charge(now, 1, hits)
+	if p.scratch = hits; b.Forecast != nil {
+		b.Forecast.Note(slices.DeleteFunc(hits, func(h pace.Hit) bool {
+			return slices.ContainsFunc(b.Hits[:min(b.foreseen, len(b.Hits))], func(o pace.Hit) bool { return o.Router == h.Router })
+		}))
+	}
+}
+
+// traceHits adds the probes of a trace.
+func (p *Spender) traceHits(f *shard.Finding, hits []pace.Hit) []pace.Hit {
+	r, t := &f.Result, f.Result.Trace
+	for i, d := range t.Details {
+		hop, next, probes := t.Route.Hops[i], t.Route.At(i+2), float64(probesPerHop)
+		switch {
+		case d.Carried && !r.Missed.Has(i+1), hop == r.Dest:
+			continue
+		case r.Once.Has(i + 1):
+			probes = 1
+		case r.Missed.Has(i + 1):
+			probes++
+		}
+		if !hop.Answers() {
+			hop = p.names.between(p.Term, t.Route.At(i), next)
+		} else if next.Answers() && f.Change != nil {
+			p.names.link(p.Term, hop, next)
+		}
+		if hop.Answers() {
+			hits = append(hits, p.Hit(hop, probes))
+		}
+	}
+	return hits
 }
 
 func (p *Spender) discovering(now route.Time) bool { return now.Sub(p.watchCap.discovering) <= JobLife }
 
-// withinCap returns the tasks of a queue. New routes bring many tests of balancers, so during a discovery a check waits for the cap.
-// It then goes to the back, and the oldest of too many are dropped.
+// withinCap returns the tasks of a queue. The checks that test a balancer come ten at a time, so they wait for the cap at the back.
+// New routes bring so many that during a discovery all checks wait, and the oldest of too many are dropped.
 func (v *Prober) withinCap(now route.Time, queue *Tasks) NextTask {
-	if queue.dropLapsed(now); !v.p.discovering(now) {
-		return queue.Next
-	}
+	queue.dropLapsed(now)
+	discovering := v.p.discovering(now)
 	// A roll call needs its samples within seconds, however small the shard's part of the cap.
 	roll := time.Duration(2 * term.RollDraw / (v.p.cap.Limit * v.p.cap.Share) * float64(time.Second))
 	refused, ahead := 0, max(pace.Urgent, pace.Urgency(min(roll, urgentSavings)))
 	return func() (Task, bool) {
 		for ; refused < min(len(*queue), 8*Refusals); refused++ {
 			t, _ := queue.Next()
-			switch hop := v.Stored(t.Dest).At(int(t.TTLs[0])); {
-			case t.Kind != probe.Check:
+			switch {
+			case t.Kind != probe.Check, !discovering && !t.isTest(), v.p.Fits(now, ahead, v.likely(&t)):
 				return t, true
-			case v.p.cap.Free(now, v.p.capName(hop), ahead):
-				t.booking = booking{[]route.Addr{hop}, 1}
-				return t, true
-			case len(*queue) < max(v.budget/2, 8*Refusals):
+			case !discovering, len(*queue) < max(v.budget/2, 8*Refusals):
 				*queue = append(*queue, t)
 			case t.Done != nil:
 				t.Done(now, nil)
 			}
 		}
 		return Task{}, false
-	}
-}
-
-// settleCap corrects an order's booking by its result. Silence leaves it as it is, since the router may only have been out of replies.
-func (p *Spender) settleCap(now route.Time, b booking, f *shard.Finding) {
-	if !p.discovering(now) {
-		return
-	}
-	t := f.Result.Trace
-	if t == nil {
-		if hop := f.Result.Hop; hop.Answers() && !slices.Equal(b.hops, []route.Addr{hop}) {
-			p.charge(now, -b.each, b.hops...)
-			p.charge(now, 1, hop)
-		}
-		return
-	}
-	for i, d := range t.Details {
-		hop, probes := t.Route.Hops[i], float64(probesPerHop)
-		if d.Carried && !f.Result.Missed.Has(i+1) {
-			probes = 0
-		} else if f.Result.Once.Has(i + 1) {
-			probes = 1
-		}
-		if slices.Contains(b.hops, hop) {
-			probes -= b.each
-		}
-		if probes != 0 {
-			p.charge(now, probes, hop)
-		}
-	}
-	for _, hop := range b.hops {
-		if !t.Route.Crosses(hop) {
-			p.charge(now, -b.each, hop)
-		}
 	}
 }
 
@@ -116,6 +173,6 @@ func (p *Spender) Discovery(now route.Time, d routeset.Dest, likely []route.Addr
 		p.watchCap.discovering = now
 	}
 	t := TraceTask(d, 0, probe.Discover)
-	t.booking = booking{likely, probesPerHop}
-	return t, !p.capped(now, likely...)
+	t.Booking.Hits = p.Hits(probesPerHop, likely...)
+	return t, p.Fits(now, pace.Idle, t.Booking)
 }

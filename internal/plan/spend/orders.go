@@ -109,7 +109,7 @@ func (v *Prober) order(now route.Time, t Task, work source) (probe.Order, bool) 
 	o := probe.Order{Kind: t.Kind, Purpose: t.Purpose, Dest: v.p.Table.Addr(t.Dest), TTLs: t.TTLs}
 	wanted := v.Wanted(t.Dest) && !v.repeats(t)
 	if wanted && work.Shape(now, t, &o) {
-		v.p.charge(now, t.booking.each, t.booking.hops...)
+		v.bookCap(now, &t)
 		o.ID = v.track(now, t.Job)
 		return o, true
 	}

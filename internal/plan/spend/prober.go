@@ -57,7 +57,7 @@ func (v *Prober) Refresh(now route.Time) bool {
 // Settle ends the order that a finding answers. It returns its job, if it had one, and the time of the result before.
 func (v *Prober) Settle(now route.Time, f *shard.Finding) (j Job, ordered bool, last route.Time) {
 	j, ordered = v.finish(f.Result.Order)
-	v.p.settleCap(now, j.booking, f)
+	v.settleCap(now, j.Booking, f)
 	if last = v.measured; !f.Result.Unsent {
 		if f.Result.At.Sub(last) > offlineAfter {
 			v.returned = now

@@ -32,6 +32,9 @@ func (p *Spender) Book(now route.Time, u pace.Urgency, rate float64, hops ...rou
 		if routers = append(routers, id); !p.Pacer.Free(now, id, u) {
 			return false
 		}
+		if u < pace.Urgent && hop.Answers() && !p.cap.Free(now, p.names.of(p.Term, p.standIn(hop)), u) {
+			return false
+		}
 	}
 	for _, id := range routers {
 		p.Pacer.Book(now, id, 1, rate)
@@ -48,7 +51,7 @@ type watchCap struct {
 
 // BookWatch reserves a routine check at a router, if that has room. There is less while events are open.
 func (p *Spender) BookWatch(now route.Time, hop route.Addr, events bool) bool {
-	c, id := &p.watchCap, p.Router(hop)
+	c, id := &p.watchCap, p.Atlas.ID(p.names.of(p.Term, hop))
 	if !c.pacer.Free(now, id, pace.Urgent) {
 		return false
 	}

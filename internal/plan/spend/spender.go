@@ -19,6 +19,10 @@ type Spender struct {
 	Pacer    pace.Pacer
 	cap      pace.Cap
 	watchCap watchCap
+	names    names
+	// standIns leads from a stored hop to the one that has lately answered in its place.
+	standIns map[route.Addr]route.Addr
+	scratch  []pace.Hit
 	excluded exclusions
 	// traces holds when a mismatch at each hop was last sent to be traced.
 	traces map[route.Addr]route.Time
@@ -26,7 +30,7 @@ type Spender struct {
 
 // New returns one that keeps all shards together to hopCap probes a second at each router.
 func New(t *term.Term, rng *rand.Rand, hopCap int) *Spender {
-	return &Spender{Term: t, rng: rng, cap: pace.Cap{Limit: float64(hopCap), Share: 1 / float64(t.Shards)}, traces: map[route.Addr]route.Time{}}
+	return &Spender{Term: t, rng: rng, cap: pace.Cap{Limit: float64(hopCap), Share: 1 / float64(t.Shards)}, traces: map[route.Addr]route.Time{}, standIns: map[route.Addr]route.Addr{}}
 }
 
 // ReportLoads adds the busiest routers to a report.
@@ -45,4 +49,5 @@ func (p *Spender) Tidy(now route.Time) {
 	p.Pacer.Forget(now)
 	p.watchCap.pacer.Forget(now)
 	clear(p.traces)
+	clear(p.standIns)
 }

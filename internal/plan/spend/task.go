@@ -19,7 +19,7 @@ type Job struct {
 	Hinted bool
 	// Done gets the finding, or nil if none came.
 	Done    func(now route.Time, f *shard.Finding)
-	booking booking
+	Booking Booking
 }
 
 // Task is an order that has not been given yet.
@@ -42,6 +42,9 @@ type Task struct {
 type TTLs = [3]uint8
 
 func (t Task) cost() int { return probe.Order{Kind: t.Kind}.Cost() + t.retries }
+
+// isTest reports whether it asks who answers at one TTL, whoever that is, and nobody waits for it by a deadline.
+func (t Task) isTest() bool { return t.Purpose == probe.Triage && t.TTLs[1] == 0 && t.Lapses == 0 }
 
 // TraceTask measures a path that is thought to differ from its stored route at a TTL, or anywhere if that is zero.
 func TraceTask(d routeset.Dest, ttl int, purpose probe.Purpose) Task {
