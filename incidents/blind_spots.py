@@ -92,7 +92,7 @@ def tcp_filter() -> Checks:
     yield cluster.current_routes() == network.usual(), "other packets do not find the routes"
     drop("br1", 'oifname "to-cust" tcp dport 443')
     yield until(lambda: firing("cut-off") and cut_off() == paths_to(*ACME), DUE), "the filter on HTTPS is not found"
-    stops = [stop(ACME[0], *flags) for flags in ([], ["--protocol=icmp"], ["--protocol=tcp", "--port=80"], ["--protocol=udp"])]
+    stops = [stop(ACME[0], *flags.split()) for flags in ("", "--protocol=icmp", "--protocol=tcp --port=80", "--protocol=udp")]
     yield stops == ["STOP_DARK"] + ["STOP_REACHED"] * 3, f"traces do not show that only HTTPS is dropped: {stops}"
     history = cluster.ask("history", "fra", ACME[0])["changes"]
     yield [c["route"]["stop"] for c in history] == ["STOP_REACHED", "STOP_DARK"], "a trace with other packets was stored"

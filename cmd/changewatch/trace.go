@@ -8,7 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/cli/show"
-	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 )
 
 func init() {
@@ -44,8 +44,8 @@ func (c *traceCmd) Run(ctx context.Context) error {
 
 // traceFlows asks for one after another, as the prober would trace them. With --json each is a line.
 func (c *traceCmd) traceFlows(ctx context.Context, req *api.TraceRequest, flows uint32) error {
-	if flows < 1 || flows > packet.MostFlows {
-		return fmt.Errorf("--flows is from 1 to %d, not %d", packet.MostFlows, flows)
+	if flows < 1 || flows > probe.MostFlows {
+		return fmt.Errorf("--flows is from 1 to %d, not %d", probe.MostFlows, flows)
 	}
 	var traces []*api.GetRouteResponse
 	for req.Flow = 1; req.Flow <= flows; req.Flow++ {

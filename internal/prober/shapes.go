@@ -7,10 +7,10 @@ import (
 )
 
 // shapes holds those of the tracked paths that have one, as of their latest orders. The prober's own tests must use them too.
-type shapes map[route.Addr]*packet.Shape
+type shapes map[route.Addr]*probe.Shape
 
 // of returns the shape of an order's probes, and remembers it.
-func (m *shapes) of(o *probe.Order) *packet.Shape {
+func (m *shapes) of(o *probe.Order) *probe.Shape {
 	switch {
 	case o.ID == selfTest:
 		return (*m)[o.Dest]

@@ -10,7 +10,7 @@ import (
 )
 
 func TestOtherPacketsDoNotVouchForThoseThatAPathIsTrackedBy(t *testing.T) {
-	for _, shape := range []*packet.Shape{{Protocol: packet.TCP, Port: 22}, {Size: 1450}} {
+	for _, shape := range []*probe.Shape{{Protocol: packet.TCP, Port: 22}, {Size: 1450}} {
 		w := warmWorld(t)
 		w.answer = func(p packet.Probe) packet.Reply {
 			if p.Shape == shape && !p.Syn {
@@ -34,7 +34,7 @@ func TestAOneOffTraceWithOtherPacketsSaysNothingOfTheTrackedPath(t *testing.T) {
 		}
 		return along(path("A B"))(p)
 	}
-	w.measure(probe.Order{Kind: probe.Trace, OneOff: true, Shape: &packet.Shape{Protocol: packet.TCP, Port: 22}})
+	w.measure(probe.Order{Kind: probe.Trace, OneOff: true, Shape: &probe.Shape{Protocol: packet.TCP, Port: 22}})
 	if len(w.core.refusals.byDest) > 0 || len(w.core.shapes) > 0 {
 		t.Errorf("it has left %v and %v", w.core.refusals.byDest, w.core.shapes)
 	}

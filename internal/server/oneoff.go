@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/prober/packet"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -18,7 +18,7 @@ import (
 )
 
 // traceOnce measures the route to an address that a vantage point does not track, or with other packets than the path's. Nothing is stored.
-func (s *Server) traceOnce(ctx context.Context, path query.Path, shape *packet.Shape) (*api.GetRouteResponse, error) {
+func (s *Server) traceOnce(ctx context.Context, path query.Path, shape *probe.Shape) (*api.GetRouteResponse, error) {
 	if shape != nil && s.Mixed() {
 		return nil, refused("a trace with other packets needs cluster version 3, which begins once every server is upgraded")
 	}

@@ -11,7 +11,6 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/summons"
-	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
@@ -54,7 +53,7 @@ type traceQuestion struct {
 	// For says who will make do with that. Release 0.4.0 leaves it out.
 	For probe.Errand `cbor:"42,keyasint,omitzero"`
 	// Shape goes with Caller, from the third cluster version on.
-	Shape *packet.Shape `cbor:"43,keyasint,omitempty"`
+	Shape *probe.Shape `cbor:"43,keyasint,omitempty"`
 }
 
 func (s *Server) askTraceHere(ctx context.Context, q *traceQuestion) (*lead.Progress, error) {

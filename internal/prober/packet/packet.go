@@ -6,11 +6,10 @@
 package packet
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -30,7 +29,7 @@ type Probe struct {
 	// Syn sends a TCP SYN in place of either. A refusal of it is not read.
 	Syn bool
 	// Shape is nil for the prober's own.
-	Shape *Shape
+	Shape *probe.Shape
 }
 
 // Kind is what a reply says.
@@ -65,30 +64,15 @@ func (r Reply) Concerns(dest route.Addr) bool {
 	return r.Dest == dest || !r.Dest.Answers() && r.digest == digestOf(dest)
 }
 
-// Protocol is what probes look like.
-type Protocol uint8
+// Protocol is what probes look like. Schedulers name it too, and they must not import sockets.
+type Protocol = probe.Protocol
 
-// The protocols. ICMP is the default, since most destinations answer it.
+// The protocols.
 const (
-	ICMP Protocol = iota
-	UDP
-	TCP
+	ICMP = probe.ICMP
+	UDP  = probe.UDP
+	TCP  = probe.TCP
 )
-
-var protocolNames = [...]string{"icmp", "udp", "tcp"}
-
-func (p Protocol) String() string { return protocolNames[p] }
-
-// UnmarshalText reverses String.
-func (p *Protocol) UnmarshalText(text []byte) error {
-	for i, name := range protocolNames {
-		if strings.EqualFold(name, string(text)) {
-			*p = Protocol(i)
-			return nil
-		}
-	}
-	return fmt.Errorf("%q is not icmp, udp or tcp", text)
-}
 
 // Flow is what a load balancer may hash besides the two addresses.
 type Flow struct {
@@ -104,7 +88,7 @@ const sourcePort = 61435
 
 // DefaultFlow returns the flow of all paths unless an operator sets another. Paths differ by their addresses alone.
 func DefaultFlow(p Protocol) Flow {
-	return Flow{Protocol: p, SourcePort: sourcePort, DestPort: [...]uint16{ICMP: 0, UDP: 33435, TCP: 443}[p]}
+	return Flow{Protocol: p, SourcePort: sourcePort, DestPort: p.UsualPort()}
 }
 
 // Default reports whether f is the default flow of its protocol.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -64,7 +65,7 @@ func linuxReplies(t testing.TB) (all []fixture) {
 		if _, err := fmt.Sscan(line, &name, &f.want.ID, &dest, &from, &f.want.Kind, &f.want.Code, &data); err != nil {
 			t.Fatal(err)
 		}
-		f.flow, f.want.Dest, f.want.From = DefaultFlow(Protocol(slices.Index(protocolNames[:], name))), addr(dest), addr(from)
+		f.flow, f.want.Dest, f.want.From = DefaultFlow(Protocol(slices.Index([]string{"icmp", "udp", "tcp"}, name))), addr(dest), addr(from)
 		if f.data, err = hex.DecodeString(data); err != nil {
 			t.Fatal(err)
 		}
@@ -320,7 +321,10 @@ func FuzzParse(f *testing.F) {
 func TestShapedProbesHaveTheirSizeAndOnlyTheirSenderReadsTheReplies(t *testing.T) {
 	for _, dest := range []route.Addr{addr("198.51.100.7"), addr("2001:db8::7")} {
 		router := map[bool]route.Addr{true: addr("198.51.100.1"), false: addr("2001:db8::1")}[is4(dest)]
-		for _, shape := range []Shape{{ICMP, 0, LeastSize, 0}, {ICMP, 0, MostSize, 0}, {UDP, 53, 1401, 0}, {UDP, 33435, 0, 0}, {TCP, 22, 0, 0}, {TCP, 443, 0, 0}, {TCP, 443, 0, MostFlows}} {
+		for _, shape := range []probe.Shape{
+			{Size: probe.LeastSize}, {Size: probe.MostSize}, {Protocol: UDP, Port: 53, Size: 1401}, {Protocol: UDP, Port: 33435},
+			{Protocol: TCP, Port: 22}, {Protocol: TCP, Port: 443}, {Protocol: TCP, Port: 443, Flow: probe.MostFlows},
+		} {
 			for _, sender := range []Protocol{ICMP, UDP, TCP} {
 				p := Probe{Dest: dest, TTL: 3, ID: 9, Shape: &shape}
 				request := source(sender).Append(nil, p)

@@ -2,24 +2,9 @@ package packet
 
 import (
 	"fmt"
+
+	"changewatch.dev/changewatch/internal/prober/probe"
 )
-
-// The sizes that a Shape may have. The least holds the headers of either IP version.
-const LeastSize, MostSize = 64, 1500
-
-// MostFlows miss one branch of eight once in 5,000 times.
-const MostFlows = 64
-
-// Shape says what the probes of one path or trace look like, in place of the prober's own.
-type Shape struct {
-	Protocol Protocol `cbor:"1,keyasint,omitempty"`
-	// Port is zero for ICMP.
-	Port uint16 `cbor:"2,keyasint,omitempty"`
-	// Size is that of the whole IP packet, which is then not fragmented. It is zero for the least, and for TCP.
-	Size uint16 `cbor:"3,keyasint,omitempty"`
-	// Flow, up to MostFlows, is added to the source port and the flow label. It is zero for a tracked path.
-	Flow uint8 `cbor:"4,keyasint,omitempty"`
-}
 
 func (f Flow) String() string {
 	if f.Protocol == ICMP {
@@ -38,11 +23,11 @@ func (f Flow) isGuestPort(port uint16) bool { return port-f.firstGuestPort() < g
 
 // isAnyGuestPort holds for those of the host's other probers too.
 func (f Flow) isAnyGuestPort(port uint16) bool {
-	return int(port-f.SourcePort-guestPorts) < len(protocolNames)*guestPorts
+	return int(port-f.SourcePort-guestPorts) < int(TCP+1)*guestPorts
 }
 
 // Shaped returns the source of some probes. A shape that is nil, or differs only in its size, keeps the prober's own flow.
-func (s Source) Shaped(shape *Shape) Source {
+func (s Source) Shaped(shape *probe.Shape) Source {
 	if shape == nil {
 		return s
 	}

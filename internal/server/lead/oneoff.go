@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -26,7 +25,7 @@ const (
 type oneOff struct {
 	caller string
 	dest   route.Addr
-	shape  *packet.Shape
+	shape  *probe.Shape
 	// orders are those that the prober has been sent. A slow trace may end after it has been ordered again.
 	orders          []probe.OrderID
 	ordered, polled route.Time
@@ -48,7 +47,7 @@ var ErrBusy = fmt.Errorf("%d traces are waiting at that vantage point", mostOneO
 var ErrUnshaped = errors.New("its prober is of an earlier release, which sends only its own protocol, port and size")
 
 // TraceOnce has an address traced for a caller, who asks again under the same name until there is a result. Anyone may call it.
-func (l *Leader) TraceOnce(now route.Time, caller string, vp route.VP, dest route.Addr, shape *packet.Shape) (*probe.Result, error) {
+func (l *Leader) TraceOnce(now route.Time, caller string, vp route.VP, dest route.Addr, shape *probe.Shape) (*probe.Result, error) {
 	l.tray.Lock()
 	defer l.tray.Unlock()
 	p := l.tray.probers[vp]

@@ -12,7 +12,6 @@ import (
 
 	"github.com/gaissmai/bart"
 
-	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/target"
@@ -32,7 +31,7 @@ type Row struct {
 	// Interval is the time within which each of their paths is traced again, or zero.
 	Interval time.Duration `cbor:"4,keyasint,omitempty"`
 	// Shape is nil for each prober's own.
-	Shape *packet.Shape `cbor:"5,keyasint,omitempty"`
+	Shape *probe.Shape `cbor:"5,keyasint,omitempty"`
 }
 
 // Equal reports whether two rows say the same.
@@ -140,7 +139,7 @@ func (l *List) Interval(dest route.Addr) (shortest time.Duration) {
 }
 
 // Shape returns that of the first row which gives a destination one, or nil.
-func (l *List) Shape(dest route.Addr) *packet.Shape {
+func (l *List) Shape(dest route.Addr) *probe.Shape {
 	for _, i := range l.rowsOf(dest) {
 		if l.rows[i].Shape != nil {
 			return l.rows[i].Shape
