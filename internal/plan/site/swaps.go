@@ -33,6 +33,11 @@ type swapTest struct {
 func (x *question) holdProof(now route.Time, f *shard.Finding) {
 	q, ttl := x.q, int(f.Result.TTL)
 	s := swap{x.was.At(ttl), f.Result.Hop}
+	// A path that an earlier event's repair has just taken home would answer so too, so only a trace can prove its move.
+	if !x.IsShown(f.Dest) && slices.ContainsFunc(x.v.Formers(f.Dest), func(was scene.Former) bool { return was.By != q.Footprint() && was.From.At(ttl) == s.to }) {
+		x.untested.Add(uint32(f.Dest))
+		return
+	}
 	// Elsewhere than at the site a path is asked where its detour is known to differ, and its samples speak for it as well.
 	expected := ttl != x.own && x.chance(x.member) >= reportAt
 	if expected || q.failed() || f.Result.Manner == probe.Refused || !s.from.Answers() || x.IsShown(f.Dest) {
