@@ -19,6 +19,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [A share for every kind of work](shares.md)
 - [A backlog of samples](backlog.md)
 - [What one vantage point learns, all use](pooled-classes.md)
+- [The paths at no site](candidates.md)
 - [The audit](audit.md)
 - [Locating an event](locating.md)
 - [Whether a fault is at a place](places.md)

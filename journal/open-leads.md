@@ -9,6 +9,9 @@ Faults that independent models saw while testing format 3, and that have neither
 - In one record of five servers, 39% of the checks near a failover were made again, against 26% at other times.
 - A prober that stops sending, and falls silent just before it would say so, keeps current routes for up to 10 s.
 
+**Events**
+- A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`. An event also lacks the paths that are first discovered on its detour.
+
 **Alerts**
 - The page's report links to "Event 0" for dark minutes that have no event.
 - After a relapse, an alert was still open 120 s after the repair in 2 runs of 5. That may be the longer hold after a lull.

@@ -22,7 +22,6 @@ var issues = map[string]show{
 	"false-events":              score("knownissues/stale.yaml", "false_events", 0, 205, 234, 238, 247, 248, 250, 255, 33, 41, 43, 54, 3, 14, 213, 204, 218, 220, 226),
 	"doubts-linger":             score(flap, "not_current_but_true", 0, 686),
 	"multipath-starves":         goTest("internal/prober", "TestADeadGatewayOfSeveralWithManyDestinationsLeavesOtherPathsTheirShare"),
-	"false-stays":               goTest("internal/plan", "TestAPathThatANewLinkDrawsFromAnotherHopIsNotCalledUnchanged"),
 	"repair-shown-as-event":     goTest("internal/plan", "TestAThirdWayThatALinksRepairTakesForSecondsIsNoEvent"),
 	"stories-on-lucky-seeds":    goTest("internal/plan", "TestStoriesHoldOnTwentySeeds"),
 	"open-after-repair":         goTest("internal/plan", "TestALinkIsSeenMendedThoughALaterChangeKeepsItsPathsAway"),

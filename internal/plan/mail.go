@@ -45,6 +45,7 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 	p.term.Outbox.Sightings = term.Newest(p.term.Outbox.Sightings, mostUnsent/64)
 	b := &p.term.Outbox.Bulletin
 	b.Samples, b.Lessons, b.Forks = term.Newest(b.Samples, mostUnsent), term.Newest(b.Lessons, mostUnsent/64), term.Newest(b.Forks, mostUnsent/16)
+	b.Zones = term.Newest(b.Zones, mostUnsent/64)
 	if m.unheard != nil {
 		return m.unheard
 	}
@@ -149,6 +150,13 @@ func (p *Planner) read(now route.Time, b pool.Bulletin, came route.Time) {
 			p.dossiers[q.Site.Footprint()].search.AuditOrigin(d)
 		}
 	}
+	for _, z := range b.Zones {
+		if q := p.sites.InquiryInto(z.Site); q != nil {
+			p.dossiers[q.Site.Footprint()].search.AddZone(z)
+		} else {
+			rest.Zones = append(rest.Zones, z)
+		}
+	}
 	for _, s := range b.Samples {
 		if q := p.sites.InquiryInto(s.Site); q == nil {
 			rest.Samples = append(rest.Samples, s)
@@ -156,7 +164,7 @@ func (p *Planner) read(now route.Time, b pool.Bulletin, came route.Time) {
 			q.Hear(d, s)
 		}
 	}
-	if len(rest.Samples)+len(rest.Lessons)+len(rest.Detours)+len(rest.Origins) > 0 && now.Sub(came) < catalogLag {
+	if len(rest.Samples)+len(rest.Lessons)+len(rest.Detours)+len(rest.Origins)+len(rest.Zones) > 0 && now.Sub(came) < catalogLag {
 		p.mail.early = append(p.mail.early, earlyBulletin{rest, came})
 	}
 	p.term.Worked(uint64(4 * len(b.Samples)))

@@ -33,11 +33,13 @@ func (p *Planner) Why(vp *shard.VantagePoint, d routeset.Dest) (out Explanation)
 	concerned := false
 	for _, a := range p.books.AccountsAt(v) {
 		state := a.Report().Ledger().Account(vp).State(d)
-		if state == ledger.None || a.Report().Opened == 0 {
+		if a.Report().Opened == 0 {
 			continue
 		}
-		concerned = true
-		grounds := p.sites.HoldingFor(a).Grounds(d, state)
+		grounds := p.dossierOf(a).search.Candidacy(vp.LastResult, a, d)
+		if state != ledger.None {
+			concerned, grounds = true, append(grounds, p.sites.HoldingFor(a).Grounds(d, state)...)
+		}
 		if state == ledger.Changed {
 			grounds = append(grounds, "a probe of this very path showed that it moved")
 		} else if a.IsShown(d) {

@@ -27,3 +27,7 @@ The account of a single change still called the unprobed paths across its zones 
 
 Two drawn runs of 100 had 26 false stays, all drawn by a new link from a hop that was no site. [Checking every hop](../claims-and-evidence/sweep-every-hop.patch) in such events cured those two, but two of the next 50 had one each.
 The sweep took 38 s where its story allows 20, so that was taken out.
+
+The sweep now checks, after a new link, each hop from the second up to the last that lies on a router of the event's zones. That is three hops in the story where every hop was five. It also goes before other work where the vantage point has few paths.
+`TestAPathThatANewLinkDrawsFromAnotherHopIsNotCalledUnchanged` fails without it. Every hop but the first, at that higher weight, still took about 22 s.
+A path that leaves its route for the link further on is not covered. No drawn run of [these](../candidates.md) had a false stay, before or after, so they do not show the gain.

@@ -124,6 +124,9 @@ func notFound(t *api.Tally) string {
 		return "cannot tell how many more moved"
 	}
 	text := fmt.Sprintf("at most %s more among %s", Number(a.GetMissingAtMost()-a.GetUnrouted()), Count(a.GetCandidates(), "other candidate"))
+	if a.GetUnrouted() == 0 && t.GetMissing() > 0 {
+		text += ", of which about " + Number(t.GetMissing()) + " are expected"
+	}
 	if a.GetUnrouted() > 0 {
 		text += ", and nothing is known of " + Count(a.GetUnrouted(), "path") + " that had no route"
 	}

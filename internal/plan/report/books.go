@@ -70,9 +70,13 @@ type estimator interface {
 type seeker interface {
 	// Audit returns the bound on the paths that have not been found.
 	Audit() ledger.Audit
+	// Unfound estimates those of them that are at no site.
+	Unfound() float64
 	// Stray has a path traced, and Straying reports whether any waits for that.
 	Stray(a *Account, s spend.Suspect)
 	Straying(a *Account) bool
+	// Resembles reports whether a change that no site has is like the event's own.
+	Resembles(c *scene.Change) bool
 	// Sweep has some paths checked that are believed to have stayed, in place of the last such.
 	Sweep(a *Account, paths *roaring.Bitmap)
 }
@@ -101,6 +105,9 @@ func (p *Books) Open(of *scene.Footprint) *Report {
 
 // Connect gives the report its sources.
 func (e *Report) Connect(sites estimator, search seeker) { e.estimator, e.seeker = sites, search }
+
+// Resembles reports whether a lasting change, which none of the event's sites has, is like those that they do have.
+func (e *Report) Resembles(c *scene.Change) bool { return e.seeker.Resembles(c) }
 
 // AbsorbReport takes over the paths of an event that has become part of this one.
 func (e *Report) AbsorbReport(from *Report) {

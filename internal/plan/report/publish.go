@@ -33,7 +33,7 @@ func (e *Report) Publish(now route.Time, last bool) {
 	} else if u.Leads > followed {
 		u.Followed = e.Leads[followed:]
 	}
-	u.Missing = int(missing+e.unroutedMissing()+0.5) + e.Withheld()
+	u.Missing = int(missing+e.seeker.Unfound()+e.unroutedMissing()+0.5) + e.Withheld()
 	if e.seeker.Audit() != e.written.audit {
 		u.Audit = new(e.seeker.Audit())
 	}

@@ -56,7 +56,7 @@ func (e *Search) SearchNearby(now route.Time) {
 	for _, h := range e.surroundings(max(int(nearbySeconds*float64(budget)), leastLooks), far) {
 		n.asked[h.id] = true
 		for range h.looks {
-			e.lookAtHop(h.id)
+			e.lookAtHop(h.id, h.ground)
 		}
 		p.Pause()
 	}
@@ -64,9 +64,10 @@ func (e *Search) SearchNearby(now route.Time) {
 
 // neighbour is a hop around an event, with how many of its paths are worth a look.
 type neighbour struct {
-	id    routeset.HopID
-	worth float64
-	looks int
+	id     routeset.HopID
+	worth  float64
+	looks  int
+	ground ground
 }
 
 // surroundings returns the hops on the routers and borders of the event's sites, and if far is set the others of their
@@ -92,9 +93,9 @@ func (e *Search) surroundings(n int, far bool) (all []neighbour) {
 	for _, as := range e.ASes() {
 		for _, id := range a.Within(as) {
 			// A hop that the other shards cross too is checked by a few of them.
-			h := neighbour{id, math.Sqrt(float64(a.Paths(id))) * (0.75 + p.rng.Float64()/2) / float64(min(a.Vantages(id), 3)), 1}
+			h := neighbour{id, math.Sqrt(float64(a.Paths(id))) * (0.75 + p.rng.Float64()/2) / float64(min(a.Vantages(id), 3)), 1, liesNearby}
 			if routers[a.Router(id)] || routers[a.Behind(id)] || slices.ContainsFunc(a.Crossing(id), func(b atlas.Border) bool { return slices.Contains(borders, b) }) {
-				h.worth *= 8
+				h.worth, h.ground = 8*h.worth, liesBeside
 			} else if !far || a.Paths(id) <= slight {
 				continue
 			}
@@ -119,7 +120,7 @@ func (e *Search) surroundings(n int, far bool) (all []neighbour) {
 }
 
 // lookAtHop has a hop checked on some path that nothing explains.
-func (e *Search) lookAtHop(id routeset.HopID) {
+func (e *Search) lookAtHop(id routeset.HopID, g ground) {
 	p, n := e.p, len(e.p.scene.Vantages())
 	// Finding a hop in a tree is slow, so a few are tried at random if many have it, and then one that is known to.
 	for tries := min(4*p.Atlas.Vantages(id)/n, 3); tries >= 0; tries-- {
@@ -140,7 +141,7 @@ func (e *Search) lookAtHop(id routeset.HopID) {
 			look.TTL = route.MaxHops // only the destination's silence counts
 		}
 		if a.Open(look.Dest) {
-			a.looks = append(a.looks, look)
+			a.enlist(rankKey{class: class{ground: g}}, look)
 			a.Rouse()
 			return
 		}

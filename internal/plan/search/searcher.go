@@ -3,10 +3,14 @@
 package search
 
 import (
+	"maps"
 	"math/rand/v2"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/plan/audit"
 	"changewatch.dev/changewatch/internal/plan/evidence"
+	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/report"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/spend"
@@ -49,9 +53,13 @@ type Search struct {
 	*report.Report
 	p         *Searcher
 	canvasses []*canvass // by the vantage point's index
-	survey    survey
-	nearby    nearby
-	audit     auditing
+	zones     zones
+	// yields holds what the shard's checks of each rank have found.
+	yields   map[rankKey]*yield
+	throttle pace.Throttle
+	survey   survey
+	nearby   nearby
+	audit    auditing
 }
 
 // canvass is one vantage point's part in a search.
@@ -59,13 +67,18 @@ type canvass struct {
 	*report.Account
 	e *Search
 	v *scene.Vantage
-	// looks wait for a check, and strays for a trace.
-	looks, strays []spend.Suspect
-	// at counts the survey's entries that it has been through in its pass, and blind the looks at them that had no key to aim at.
-	pass, at, blind int
-	// turn is a TTL at which its traced paths differ from their old routes.
-	turn  int
-	sweep sweep
+	// ranks hold its candidates. order has those that are not spent, likeliest first as of sorted.
+	ranks  map[rankKey]*rank
+	order  []*rank
+	sorted route.Time
+	// expected is how many of those in fruitful ranks will differ.
+	expected float64
+	// In its present pass, it has been through at of the survey's origins, has drawn so many paths of each zone, and has asked some looks.
+	pass, at int
+	drawn    []int
+	asked    roaring.Bitmap
+	strays   strays
+	sweep    sweep
 	// auditor is nil until the event is audited.
 	auditor *auditor
 }
@@ -73,6 +86,7 @@ type canvass struct {
 // Open begins the search for a report. It cannot speak for some paths that have no route.
 func (p *Searcher) Open(r *report.Report, unrouted int) *Search {
 	e := &Search{Report: r, p: p, audit: auditing{result: ledger.Audit{Shards: 1, Blind: 1, Unrouted: unrouted}}}
+	e.zones, e.yields = newZones(), map[rankKey]*yield{}
 	if l := e.Ledger(); l != nil && l.Audit.Shards > 0 {
 		e.audit.result, e.audit.inherited = l.Audit, l.Audit
 	}
@@ -89,47 +103,58 @@ func (e *Search) canvassOf(a *report.Account) *canvass {
 
 // AbsorbSearch takes in that another event has become part of this one.
 func (e *Search) AbsorbSearch(from *Search) {
+	if e.zones.known != nil {
+		for _, z := range from.zones.list {
+			e.addZone(z)
+		}
+		maps.Copy(e.zones.left, from.zones.left)
+		maps.Copy(e.zones.joined, from.zones.joined)
+		maps.Copy(e.zones.routers, from.zones.routers)
+	}
 	e.audit.result.Unrouted = max(e.audit.result.Unrouted, from.audit.result.Unrouted)
 }
 
 // EndSurvey lets go of it once the pursuit is over.
 func (e *Search) EndSurvey() {
-	if e.survey.asked = nil; e.Wide() {
-		e.survey = survey{}
+	e.survey.asked, e.zones, e.yields = nil, zones{}, map[rankKey]*yield{}
+	for _, a := range e.canvasses {
+		a.ranks, a.order, a.drawn, a.asked, a.strays.seen = nil, nil, nil, roaring.Bitmap{}, roaring.Bitmap{}
 	}
 }
 
 // Audit returns the bound on the paths that have not been found.
 func (e *Search) Audit() ledger.Audit { return e.audit.result }
 
+// Unfound estimates how many of the candidates at no site have moved, and are not reported.
+func (e *Search) Unfound() (paths float64) {
+	for _, a := range e.canvasses {
+		paths += a.strays.share() * (a.expected + float64(len(a.strays.likely)))
+	}
+	return paths
+}
+
 // Stray has a path traced.
-func (e *Search) Stray(a *report.Account, s spend.Suspect) { e.canvassOf(a).stray(s) }
+func (e *Search) Stray(a *report.Account, s spend.Suspect) {
+	at := e.canvassOf(a)
+	at.stray(&at.strays.likely, s, 0)
+}
 
 // Straying reports whether any waits for that.
-func (e *Search) Straying(a *report.Account) bool { return len(e.canvassOf(a).strays) > 0 }
-
-// FollowUp has the paths looked at that are like one which the event has taken.
-func (e *Search) FollowUp(a *report.Account, c *scene.Change) { e.canvassOf(a).followUp(c) }
+func (e *Search) Straying(a *report.Account) bool { return len(e.canvassOf(a).strays.likely) > 0 }
 
 // SearchLanes adds the work at an account's vantage point.
 func (e *Search) SearchLanes(now route.Time, of *report.Account, lanes []spend.Lane) []spend.Lane {
 	a := e.canvassOf(of)
-	if a.surveying(now) {
-		weight := float64(spend.SurveyWeight)
-		if a.e.Background || a.v.IsPressed(now) && now.Sub(a.e.Began) > term.Converging/4 {
-			weight /= 8
-		}
-		lanes = append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSurveys(now, a.e.Young(now), func() (spend.Task, bool) { return a.nextLook(now) })})
+	if a.searching(now) {
+		a.keepMismatches(now)
+		lanes = a.lookLanes(now, lanes)
 	}
 	if enough := audit.Enough(a.e.Size()); a.auditor != nil && a.e.Ledger() != nil && a.auditor.wants(enough) {
 		next := func() (spend.Task, bool) { return a.auditor.next(now, enough) }
 		lanes = append(lanes, spend.Lane{Weight: spend.AuditWeight, Next: a.v.Rest(now, a.v.ForAudits(now, next))})
 	}
 	if a.sweeping(now) {
-		lanes = append(lanes, a.sweepLane(now))
+		lanes = append(lanes, a.spareLane(now, 2*spend.LearnWeight, func() (spend.Task, bool) { return a.nextSweep(now) }))
 	}
-	if len(a.strays) > 0 {
-		lanes = append(lanes, spend.Lane{Weight: spend.SuspectWeight * spend.PerTrace, Next: a.v.ForSuspects(now, func() (spend.Task, bool) { return a.nextStray(now) })})
-	}
-	return lanes
+	return a.strayLanes(now, lanes)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/report"
 	"changewatch.dev/changewatch/internal/plan/scene"
@@ -38,11 +39,11 @@ func (e *Search) Sweep(a *report.Account, paths *roaring.Bitmap) {
 // The sweep takes its probes from the watch, which finds events and their other sites.
 const sweepShare, sweepWeight = 0.05, 0.1
 
-// sweepLane gives way to all other work, unless the vantage point has so few paths that it is over in seconds.
-func (a *canvass) sweepLane(now route.Time) spend.Lane {
-	v, next := a.v, func() (spend.Task, bool) { return a.nextSweep(now) }
+// spareLane gives way to all other work, unless the vantage point has so few paths that it is over in seconds. It then has a weight.
+func (a *canvass) spareLane(now route.Time, weight float64, next spend.NextTask) spend.Lane {
+	v := a.v
 	if v.Roomy() {
-		return spend.Lane{Weight: spend.VerifyWeight, Next: v.ForSweeps(now, spend.RestShare, next)}
+		return spend.Lane{Weight: weight, Next: v.ForSweeps(now, v.RestShare(now), next)}
 	}
 	return spend.Lane{Weight: sweepWeight, Next: v.Rest(now, v.ForSweeps(now, sweepShare, next))}
 }
@@ -108,6 +109,17 @@ func (a *canvass) nextTelling(r route.Route, after int) (next int) {
 	}
 	if a.e.Cuts() && after > 0 { // packets may vanish anywhere beyond a site
 		consider(len(r.Hops))
+	}
+	// A path can leave any hop for a new link, and keep those that the others have left. Beyond the routers of their zones it has passed the link.
+	if (after > 0 || next > 0) && slices.ContainsFunc(a.e.Keys(), func(k cause.Key) bool { return k.Mark.Joined && k.Sure }) {
+		within := false
+		for ttl := len(r.Hops); ttl > 1; ttl-- {
+			if hop := r.At(ttl); hop.Answers() {
+				if within = within || a.e.hasLeft(hop) || a.e.onRouter(hop); within && !a.v.Forks().Varies(r, ttl) {
+					consider(ttl)
+				}
+			}
+		}
 	}
 	return next
 }

@@ -36,6 +36,9 @@ func (t *Part) explain(i int32, state ledger.State) (grounds []string) {
 	if w, count := t.q.model.Witness(g.row, g.class); count.Total() > 0 {
 		say("of the %s, %d were seen to move and %d to stay", witnesses[w.Nearness], count.Moved, count.Stayed)
 	}
+	if place, open := t.rankOf(g); g.open > 0 {
+		say("by its chance it has rank %d of the site's %d unprobed paths at this vantage point", place, open)
+	}
 	conclusion := ""
 	switch {
 	case g.standing == inferredMoved && state == ledger.InferredChanged:
@@ -47,6 +50,17 @@ func (t *Part) explain(i int32, state ledger.State) (grounds []string) {
 	}
 	say("its chance of having moved is %.1f%%%s", 100*g.chance, conclusion)
 	return grounds
+}
+
+// rankOf returns where a group's paths stand among the part's open ones, and how many those are.
+func (t *Part) rankOf(g *group) (place, open int) {
+	for i := range t.groups {
+		o := &t.groups[i]
+		if open += int(o.open); o.chance > g.chance {
+			place += int(o.open)
+		}
+	}
+	return place + 1, open
 }
 
 // Grounds gives those of a path's state, from each site that has it.

@@ -77,8 +77,15 @@ func (p *Triage) claim(e *scene.Footprint, c *looseChange) int {
 		return 2 // a path that is traced while routers converge can move once more
 	case young && e.HasMoved(c.Dest) && (!e.Wide() || e.SharesDetour(c.Change)), age > 0 && age < term.Pursuit*2/3 && p.knocksOn(e, c):
 		return weakClaim
+	case p.resembles(e, c):
+		return weakClaim
 	}
 	return 0
+}
+
+func (p *Triage) resembles(e *scene.Footprint, c *looseChange) bool {
+	age := c.Key.At.Sub(e.Began)
+	return age > -term.EarlySign && age < term.Pursuit && !e.Ebbing(c.Key.At) && p.books.ReportOf(e).Resembles(c.Change)
 }
 
 // cutsAlike reports whether a change has cut a path off, for good, where a narrow event cuts off others of its origin.

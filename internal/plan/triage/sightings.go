@@ -24,6 +24,11 @@ func (p *Triage) sighting(c *looseChange, z route.Zone) pool.Sighting {
 	}
 	s.Listed = p.listed(c)
 	s.Hinted = s.Hinted || s.Listed
+	for _, e := range p.scene.Live() {
+		if p.resembles(e, c) && (s.Like == 0 || e.Size() > p.scene.Find(s.Like).Size()) {
+			s.Like = e.ID
+		}
+	}
 	s.Contrasted = c.faint && c.Confirmed
 	s.MayWaver = s.Change.Dark() || c.MayBeFork(z)
 	if e := p.predecessor(c); e != nil && e != c.undoes && !e.BypassedBy(c.Change) {

@@ -1,0 +1,115 @@
+package search
+
+import (
+	"math"
+	"slices"
+
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/spend"
+	"changewatch.dev/changewatch/internal/plan/term"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// searchFor is the age until which an event's candidates are checked.
+const searchFor = term.Pursuit * 5 / 6
+
+func (e *Search) pursued(now route.Time) bool {
+	return now.Sub(e.Began) <= searchFor && e.zones.known != nil
+}
+
+// searching reports whether that is so, and begins a pass if one is due.
+func (a *canvass) searching(now route.Time) bool {
+	e, s := a.e, &a.e.survey
+	if !e.pursued(now) {
+		return false
+	}
+	if pass := e.pass(now); pass > s.pass {
+		s.pass, s.asked = pass, map[route.Addr]uint8{}
+		for _, y := range e.yields {
+			y.age()
+		}
+	}
+	if a.pass < s.pass {
+		a.pass, a.at, a.drawn, a.sorted = s.pass, 0, nil, 0
+		a.asked.Clear()
+		for _, r := range a.ranks {
+			if r.age(); r.ground < liesBeside {
+				r.waiting = nil
+			}
+		}
+	}
+	return true
+}
+
+// lookLanes adds the checks of candidates. The likelier those are, the more of the budget they get.
+func (a *canvass) lookLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
+	best, weight := a.best(now), float64(spend.SurveyWeight)
+	from := func(least float64) spend.NextTask { return func() (spend.Task, bool) { return a.nextLook(now, least) } }
+	switch {
+	case best == 0 && !a.listing():
+		return lanes
+	case best < worthLooking:
+		return append(lanes, a.spareLane(now, spend.RoutesWeight, from(math.SmallestNonzeroFloat64)))
+	case a.e.Background || a.v.IsPressed(now) && now.Sub(a.e.Began) > term.Converging/4 && best < 2*promising:
+		weight /= 8
+	}
+	return append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSurveys(now, a.e.Young(now) || best >= promising, from(worthLooking))})
+}
+
+// listing reports whether more candidates are to come.
+func (a *canvass) listing() bool {
+	return a.at < len(a.e.MovedDests()) || len(a.drawn) < len(a.e.zones.list) || slices.ContainsFunc(a.order, func(r *rank) bool { return r.zone != nil })
+}
+
+// nextLook checks a path of the first rank, unless that is worth too little.
+func (a *canvass) nextLook(now route.Time, least float64) (spend.Task, bool) {
+	e, p, v := a.e, a.e.p, a.v
+	var buf [route.MaxHops + 1]route.Addr
+	for refused, steps := 0, 0; refused < spend.Refusals && steps < 256 && len(a.order) > 0 && a.order[0].worth >= least && e.throttle.Open(now, p.spend.EvenRate()); steps++ {
+		from := a.order[0]
+		look := term.Pop(&from.waiting)
+		r, _ := v.Routes.Route(look.Dest, buf[:0])
+		ttl := min(look.TTL, len(r.Hops))
+		switch {
+		case !r.At(ttl).Answers() || a.asked.Contains(lookID(look)) || a.strays.seen.Contains(uint32(look.Dest)) || !a.Open(look.Dest) || v.Forks().Varies(r, ttl) || !v.Wanted(look.Dest):
+			a.demote(from.rate())
+		case v.IsBusy(look.Dest) || !p.spend.Book(now, pace.Idle, p.spend.EvenRate()/2, r.At(ttl)):
+			from.waiting, refused = append(from.waiting, look), refused+1
+			a.demote(from.worth / 2)
+		default:
+			e.throttle.Admit(now, p.spend.EvenRate())
+			a.asked.Add(lookID(look))
+			was, hit := r.Clone(), from.look()
+			from.underWay++
+			a.demote(from.rate())
+			return spend.CheckTask(look.Dest, spend.Onward(r, ttl), probe.Reach, func(now route.Time, f *shard.Finding) {
+				if from.underWay--; f != nil && !e.Over() && a.readLook(now, f, was, ttl, from.ground) {
+					hit()
+				}
+			}), true
+		}
+	}
+	return spend.Task{}, false
+}
+
+// readLook takes in a check of a route at a TTL, and reports whether the path seems to have moved.
+func (a *canvass) readLook(now route.Time, f *shard.Finding, r route.Route, aimed int, g ground) bool {
+	e, p, ttl, reply := a.e, a.e.p, min(int(f.Result.TTL), len(r.Hops)), f.Result.Hop
+	if f.Result.Unanswered > 0 && reply.Answers() {
+		p.spend.Pacer.Silent(now, p.Router(r.At(aimed)))
+	}
+	if reply != r.At(aimed) && reply != f.Result.Dest && (reply.Answers() || p.rng.IntN(4) == 0) {
+		e.throttle.Surprised(p.Router(reply))
+	}
+	switch {
+	case !p.evidence.Differs(r, f) || a.v.Outdated(f.Dest) || p.links.Refer(now, scene.Path{V: a.v, Dest: f.Dest}, r):
+	case (g != liesNearby || e.hasLeft(r.At(ttl)) || e.hasJoined(reply)) && a.keep(f.Dest, r, ttl, reply):
+		return true
+	default:
+		p.links.Watched(now, a.v, f)
+	}
+	return false
+}

@@ -1,0 +1,134 @@
+package search
+
+import (
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"changewatch.dev/changewatch/internal/plan/pace"
+	"changewatch.dev/changewatch/internal/plan/spend"
+	"changewatch.dev/changewatch/internal/plan/term"
+	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// strays are the paths near an event that differ from their routes, and that no site has.
+type strays struct {
+	// likely and possible wait for a trace. seen also has those that had one, and those that are no concern of the event's.
+	likely, possible []stray
+	seen             roaring.Bitmap
+	// traced counts the traces that they have had, and taken those of them that proved to be the event's.
+	traced, taken int
+	// read is when the shard's mismatches last were.
+	read route.Time
+}
+
+// share is the part of them that is expected to be the event's.
+func (s *strays) share() float64 { return min(float64(s.taken+1)/float64(s.traced+2), 1) }
+
+type stray struct {
+	spend.Suspect
+	// measured is when its route was, as it began to wait, and tries counts its traces.
+	measured route.Time
+	tries    int
+}
+
+func (a *canvass) stray(queue *[]stray, s spend.Suspect, tries int) {
+	measured, _ := a.v.Routes.Times(s.Dest)
+	*queue = append(*queue, stray{s, measured, tries})
+	a.strays.seen.Add(uint32(s.Dest))
+	a.Rouse()
+}
+
+// keep has a path traced whose reply at a TTL differs from its route, and reports whether it will be. It is not if
+// that looks like a stale import or a ration, unless the event's paths have done the same.
+func (a *canvass) keep(d routeset.Dest, r route.Route, ttl int, reply route.Addr) bool {
+	e, s := a.e, spend.Suspect{Dest: d, TTL: ttl}
+	left, joined, kin := e.hasLeft(r.At(ttl)), e.hasJoined(reply), e.MovedOrigin(d)
+	switch {
+	case left && joined, (left || joined) && (!e.Wide() || e.HasMoved(d)):
+		a.stray(&a.strays.likely, s, 0)
+	case !reply.Answers() && r.Stop != route.Reached && !left:
+		return false
+	case a.v.Excused(d, r, r.At(ttl), reply):
+		if !kin || !left && !joined {
+			return false
+		}
+		a.stray(&a.strays.possible, s, 0)
+	case left || joined || e.HasMoved(d) || e.onRouter(r.At(ttl)) || e.onRouter(r.At(ttl-1)):
+		a.stray(&a.strays.likely, s, 0)
+	case kin || e.Near(r.At(ttl)):
+		a.stray(&a.strays.possible, s, 0)
+	default:
+		return false
+	}
+	return true
+}
+
+// keepMismatches goes through those that other work's checks have found, and that nothing has taken up.
+func (a *canvass) keepMismatches(now route.Time) {
+	const patience = 3 * time.Second
+	e, s := a.e, &a.strays
+	if e.Background || e.Opened == 0 || now.Sub(s.read) < patience {
+		return
+	}
+	s.read = now
+	var buf [route.MaxHops + 1]route.Addr
+	unseen := roaring.AndNot(a.v.Contradicted(), a.Reported())
+	unseen.AndNot(&s.seen)
+	for d := range routeset.Dests(unseen) {
+		e.p.Worked(1)
+		doubt, _ := a.v.Doubt(d)
+		if !a.Open(d) || now.Sub(doubt.At) < patience {
+			continue
+		}
+		s.seen.Add(uint32(d))
+		r, _ := a.v.Routes.Route(d, buf[:0])
+		if ttl := min(doubt.TTL, len(r.Hops)); doubt.At > e.Began.Add(-term.EarlySign) && doubt.Hop.Answers() && !a.v.Forks().Explain(r, ttl, doubt.Hop) {
+			a.keep(d, r, ttl, doubt.Hop)
+		}
+	}
+}
+
+// strayLanes adds their traces. One finds a single path, so while samples press it gets no more than its probes are worth.
+func (a *canvass) strayLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
+	weight, pressed := spend.SuspectWeight*spend.PerTrace, a.v.IsPressed(now)
+	if next := func() (spend.Task, bool) { return a.nextStray(now, &a.strays.likely) }; len(a.strays.likely) > 0 && (pressed || a.e.Background || a.strays.share() < promising) {
+		lanes = append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSuspects(now, next)})
+	} else if len(a.strays.likely) > 0 {
+		lanes = append(lanes, spend.Lane{Weight: 3 * weight, Next: a.v.ForSurveys(now, true, next)})
+	}
+	if next := func() (spend.Task, bool) { return a.nextStray(now, &a.strays.possible) }; len(a.strays.possible) > 0 && now.Sub(a.e.Began) < term.Pursuit {
+		lanes = append(lanes, spend.Lane{Weight: weight / 4, Next: a.v.Rest(now, a.v.ForSuspects(now, next))})
+	}
+	return lanes
+}
+
+func (a *canvass) nextStray(now route.Time, queue *[]stray) (spend.Task, bool) {
+	const mostTries = 3
+	p := a.e.p
+	for refused := 0; refused < min(len(*queue), spend.Refusals); {
+		s := term.Pop(queue)
+		if measured, _ := a.v.Routes.Times(s.Dest); !a.Open(s.Dest) || measured != s.measured {
+			a.strays.seen.Remove(uint32(s.Dest)) // it comes back if other work leaves it as it is
+			continue
+		}
+		r, _ := a.v.Routes.Route(s.Dest, nil)
+		if a.v.IsBusy(s.Dest) || !p.spend.Book(now, pace.Pressing, p.spend.EvenRate(), spend.Around(r, s.TTL)...) {
+			*queue, refused = append(*queue, s), refused+1
+			continue
+		}
+		a.strays.traced++
+		t := spend.TraceTask(s.Dest, s.TTL, probe.Reach)
+		t.Spreads, t.Done = true, func(_ route.Time, f *shard.Finding) {
+			// The hop in question may have had no reply left for the trace.
+			if (f == nil || f.Change == nil && f.Result.Missed.Has(s.TTL)) && s.tries+1 < mostTries {
+				a.stray(queue, s.Suspect, s.tries+1)
+			}
+		}
+		return t, true
+	}
+	return spend.Task{}, false
+}
