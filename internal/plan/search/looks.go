@@ -70,22 +70,23 @@ func (a *canvass) nextLook(now route.Time, least float64) (spend.Task, bool) {
 	var buf [route.MaxHops + 1]route.Addr
 	for refused, steps := 0, 0; refused < spend.Refusals && steps < 256 && len(a.order) > 0 && a.order[0].worth >= least && e.throttle.Open(now, p.spend.EvenRate()); steps++ {
 		from := a.order[0]
-		look := term.Pop(&from.waiting)
-		r, _ := v.Routes.Route(look.Dest, buf[:0])
-		ttl := min(look.TTL, len(r.Hops))
+		next := term.Pop(&from.waiting)
+		d, ttl := next.spell()
+		r, _ := v.Routes.Route(d, buf[:0])
+		ttl = min(ttl, len(r.Hops))
 		switch {
-		case !r.At(ttl).Answers() || a.asked.Contains(lookID(look)) || a.strays.seen.Contains(uint32(look.Dest)) || !a.Open(look.Dest) || v.Forks().Varies(r, ttl) || !v.Wanted(look.Dest):
+		case !r.At(ttl).Answers() || a.asked.Contains(uint32(next)) || a.strays.seen.Contains(uint32(d)) || !a.Open(d) || v.Forks().Varies(r, ttl) || !v.Wanted(d):
 			a.demote(from.rate())
-		case v.IsBusy(look.Dest) || !p.spend.Book(now, pace.Idle, p.spend.EvenRate()/2, r.At(ttl)):
-			from.waiting, refused = append(from.waiting, look), refused+1
+		case v.IsBusy(d) || !p.spend.Book(now, pace.Idle, p.spend.EvenRate()/2, r.At(ttl)):
+			from.waiting, refused = append(from.waiting, next), refused+1
 			a.demote(from.worth / 2)
 		default:
 			e.throttle.Admit(now, p.spend.EvenRate())
-			a.asked.Add(lookID(look))
+			a.asked.Add(uint32(next))
 			was, hit := r.Clone(), from.look()
 			from.underWay++
 			a.demote(from.rate())
-			return spend.CheckTask(look.Dest, spend.Onward(r, ttl), probe.Reach, func(now route.Time, f *shard.Finding) {
+			return spend.CheckTask(d, spend.Onward(r, ttl), probe.Reach, func(now route.Time, f *shard.Finding) {
 				if from.underWay--; f != nil && !e.Over() && a.readLook(now, f, was, ttl, from.ground) {
 					hit()
 				}

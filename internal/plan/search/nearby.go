@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
-	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -136,12 +135,12 @@ func (e *Search) lookAtHop(id routeset.HopID, g ground) {
 		node := nodes[p.rng.IntN(len(nodes))]
 		lo, hi := tree.Span(node)
 		pos := lo + routeset.Pos(p.rng.IntN(int(hi-lo)))
-		look := spend.Suspect{Dest: tree.Dest(pos), TTL: tree.Depth(node)}
+		d, ttl := tree.Dest(pos), tree.Depth(node)
 		if e.Dark {
-			look.TTL = route.MaxHops // only the destination's silence counts
+			ttl = route.MaxHops // only the destination's silence counts
 		}
-		if a.Open(look.Dest) {
-			a.enlist(rankKey{class: class{ground: g}}, look)
+		if a.Open(d) {
+			a.enlist(rankKey{class: class{ground: g}}, d, ttl)
 			a.Rouse()
 			return
 		}

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
 // Candidates wait in ranks. A rank's chance starts from how much of a zone its paths cross, and then follows what their
@@ -110,7 +110,7 @@ func (y *yield) age() {
 type rank struct {
 	rankKey
 	yield
-	waiting []spend.Suspect
+	waiting []look
 	// underWay counts its checks that have had no result yet.
 	underWay int
 	// worth is its place in the order, as last worked out, and listed says that it is in that.
@@ -150,10 +150,10 @@ func (e *Search) yieldOf(k rankKey) *yield {
 }
 
 // mostWaiting seconds of a vantage point's budget are listed in one rank.
-const mostWaiting = 32
+const mostWaiting = 8
 
 // enlist makes a candidate of a path, to be checked at a TTL.
-func (a *canvass) enlist(k rankKey, s spend.Suspect) {
+func (a *canvass) enlist(k rankKey, d routeset.Dest, ttl int) {
 	r := a.ranks[k]
 	if r == nil {
 		r = &rank{rankKey: k, yield: yield{above: a.e.yieldOf(k), share: 1}}
@@ -162,15 +162,24 @@ func (a *canvass) enlist(k rankKey, s spend.Suspect) {
 		}
 		a.ranks[k] = r
 	}
-	if s.TTL == 0 || len(r.waiting) > mostWaiting*a.v.Budget() || a.asked.Contains(lookID(s)) {
+	if ttl == 0 || len(r.waiting) > mostWaiting*a.v.Budget() || a.asked.Contains(uint32(lookAt(d, ttl))) {
 		return
 	}
-	if r.waiting = append(r.waiting, s); !r.listed {
+	if r.waiting = append(r.waiting, lookAt(d, ttl)); !r.listed {
 		a.order, r.listed = append(a.order, r), true
 	}
 }
 
-func lookID(s spend.Suspect) uint32 { return uint32(s.Dest)*route.MaxHops + uint32(s.TTL-1) }
+// look is a destination and a TTL in four bytes, since millions may wait.
+type look uint32
+
+func lookAt(d routeset.Dest, ttl int) look {
+	return look(d)*route.MaxHops + look(min(ttl, route.MaxHops)-1)
+}
+
+func (l look) spell() (routeset.Dest, int) {
+	return routeset.Dest(l / route.MaxHops), int(l%route.MaxHops) + 1
+}
 
 func byWorth(x, y *rank) int { return cmp.Compare(y.worth, x.worth) }
 

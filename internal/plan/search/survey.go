@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -40,8 +39,13 @@ func (e *Search) pass(now route.Time) int {
 	return n
 }
 
-// listOrigins lists the candidates of a few more origins.
+// listOrigins lists the candidates of a few more origins, unless enough wait that are worth a look.
 func (a *canvass) listOrigins() {
+	if slices.ContainsFunc(a.order, func(r *rank) bool {
+		return r.zone == nil && r.ground < liesBeside && r.worth >= promising/3 && 2*len(r.waiting) > mostWaiting*a.v.Budget()
+	}) {
+		return
+	}
 	for n := 0; a.at < len(a.e.MovedDests()) && n < a.v.Budget()/4+16; a.at, n = a.at+1, n+1 {
 		a.comb(a.e.MovedDests()[a.at])
 	}
@@ -80,7 +84,7 @@ func (a *canvass) comb(entry routeset.Dest) {
 		if single {
 			alike = d
 		}
-		ask := func(g ground, ttl int) { a.enlist(rankKey{class: class{ground: g}}, spend.Suspect{Dest: d, TTL: ttl}) }
+		ask := func(g ground, ttl int) { a.enlist(rankKey{class: class{ground: g}}, d, ttl) }
 		switch g, ttl := e.originGround(d, r); {
 		case g == sharesOrigin && first(stratum{alike: alike}):
 			// A change between ASes takes in the middle of a route, and most change its length.

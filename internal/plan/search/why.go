@@ -30,7 +30,7 @@ func (e *Search) Candidacy(now route.Time, of *report.Account, d routeset.Dest) 
 	say("it is a candidate of rank %d of %d at this vantage point, because %s", place, ranks, k.reason())
 	say("%d of the %d checks in that rank have differed, which gives it a chance of %.1f%%", own.hits, own.looks-own.underWay, 100*own.chance())
 	waits := func(s stray) bool { return s.Dest == d }
-	first := uint32(d) * route.MaxHops
+	first := lookAt(d, 1)
 	switch {
 	case slices.ContainsFunc(a.strays.likely, waits) || slices.ContainsFunc(a.strays.possible, waits):
 		say("its own check has differed, so it waits for a trace")

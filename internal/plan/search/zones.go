@@ -7,7 +7,6 @@ import (
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/plan/report"
 	"changewatch.dev/changewatch/internal/plan/scene"
-	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/plan/watch"
 	"changewatch.dev/changewatch/internal/route"
@@ -257,6 +256,6 @@ func (a *canvass) consider(z *zone, d routeset.Dest, kin bool) {
 	}
 	r, _ := a.v.Routes.Route(d, buf[:0])
 	if crossed, ttl := z.aim(r); crossed > 0 {
-		a.enlist(z.key(crossed, kin), spend.Suspect{Dest: d, TTL: ttl})
+		a.enlist(z.key(crossed, kin), d, ttl)
 	}
 }
