@@ -1,4 +1,4 @@
-# Holding discovery to the cap
+# Holding probes to the cap
 
 ## The problem
 
@@ -29,7 +29,7 @@ One run each of `eval`: 200 vantage points of one provider, 5,000 destinations, 
 We had expected the second row to do. But new routes show balancers, and each is tested by bursts of urgent checks. We take the rest to be routers whose addresses are not yet
 known to be one's: with 64 vantage points the busiest got 696, on two addresses that had about 330 each.
 
-## Not chosen: holding events to it
+## A first try at holding events to it
 
 [The patch](hop-cap/every-probe.patch), against f332d5ed, books every order where it is likeliest to land, and has all but the watch wait.
 
@@ -43,7 +43,34 @@ known to be one's: with 64 vantage points the busiest got 696, on two addresses 
 The peak comes in an event's first three seconds, from orders that were given before it or before any reply. The ledger took only a third off the excess of the first 27 s, and verifying paid for that.
 With a cap of 20 or 30, roll calls also ran out of time, until urgent checks could borrow 28 probes.
 
-## Not chosen either: holding back what would end at a refusing router
+## Holding events to it
+
+At full size `bad-day.yaml` gave one router 2,400 to 4,950 probes in a second, and 1,500 to 2,200 for a minute on end. Counting each busy router's probes by the code that made them, and by the address that answered, showed four causes.
+
+| Cause | At the busiest router of seed 65001 | Change |
+|---|---|---|
+| Bursts that test a swap went at once, from hundreds of sites | 2,570 a second | They wait for the cap |
+| A moved path is answered by a router that its site had not foreseen, or by none | 1,500 of samples, 1,760 of verifying | Each event learns, for each distance from its sites, which routers its unforeseen probes end at. Its silences count as one router |
+| A trace was booked at four hops, and a detour may meet the others further on | 1,600 | The same, for an event's traces |
+| A detour's router has an address for each link, and the atlas knows none | Four addresses, each at the cap | Addresses that come before one hop in a trace are one router |
+
+The ledger now counts every order and result, and not only during a discovery. The first try had booked one likeliest hop for each order. With a third of a site's probes at one router, that refuses a third of the attempts, and the next attempt goes at once.
+A forecast refuses the order if *any* router that takes 4% of such probes is full, which is what closes the loop. It replaces the one throttle that each site had.
+
+Roll calls, triage and the watch are counted and never wait for the ledger. They are what is left over the cap.
+
+| One run each | Before | After |
+|---|---|---|
+| `bad-day.yaml` 65001, full size: busiest router | 4,950 | 1,490 |
+| The same: seconds, of the first 98, in which a router had over 800 | 76 | 13 |
+| The same: `verified_120` of the de-peering; of the peering | 0.93; 0.76 | **0.72; 0.31** |
+| The same: `reach_s` of the link; of the de-peering | 4; 17 | 4.5; **20** |
+| 100 vantage points and 50,000 destinations under a cap of 125: busiest router | 1,221 | 553 |
+| The same: `reach_s` of the link | 6.5 | **9.5** |
+
+In the third and fourth rows, and the last two, the run before has [the one queue](one-sample-each.md) too. All were before bursts from triage waited. On seed 62003, with them waiting, the busiest router had 1,707 in the first 99 s, half of it traces of the search for further sites.
+
+## Not chosen: holding back what would end at a refusing router
 
 In `TestAnEventsFirstSecondsKeepToTheHopCap` a router that all paths cross loses its route, under a cap of 20. We tried dropping each order that would pass a router which had lately refused a trace, unless the ledger had room.
 
