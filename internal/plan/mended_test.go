@@ -26,6 +26,31 @@ func TestADetourThatOnlyAddsHopsIsNotUndoneByALaterEvent(t *testing.T) {
 
 func TestAnOutageThatPathsOnlyGetRoundIsNotCalledMended(t *testing.T) { bypassHole(t, "d1 d2") }
 
+// The site lies beyond the hole, and checks find the paths there at their old TTL.
+func TestAnOutageThatPathsGetRoundByAsManyHopsIsNotCalledMended(t *testing.T) { bypassHole(t, "d1") }
+
+// A repair by a router that does not answer gives the same traces, so the round ends. The link's next failure must not go unreported.
+func TestADetourWhoseRouterFallsSilentIsNoRepair(t *testing.T) {
+	play(t, setup{dests: 200, budget: 60}, func(w *world) {
+		w.run(warmUp)
+		mend := w.reroute(everywhere, "w2", "d1")
+		id := w.awaitEvent(30*second, 1)
+		w.run(60 * second)
+		w.reroute(everywhere, "d1", "*")
+		for range 18 {
+			if w.run(5 * second); w.event(id).Status != event.Open && !w.event(id).RepairUnseen {
+				w.Fatalf("it was called mended while its fault lasted\n%s", w)
+			}
+		}
+		mend()
+		w.awaitStatus(40*second, id, event.Undone)
+		w.run(time.Minute)
+		w.wantEvents(1)
+		w.reroute(everywhere, "w2", "drop")
+		w.awaitOpen(30*second, west)
+	})
+}
+
 func TestAnOutageThatPathsGetThroughIsCalledMended(t *testing.T) { bypassHole(t, "") }
 
 // bypassHole ends a black hole with a detour, or if there is none with its repair.
@@ -82,5 +107,23 @@ func TestPathsThatAreTracedOnTheirOldRoutesAreBack(t *testing.T) {
 		w.agents["ams"].away = true
 		w.restoreWays()
 		w.awaitStatus(40*second, id, event.Undone)
+	})
+}
+
+// Both of w1's links fail in turn, so the second event's paths leave w1 too. They are back there once the first link is mended.
+func TestAFaultOnADetourIsNotCalledMendedWhenItsPathsGoHomeByItsFirstHop(t *testing.T) {
+	play(t, setup{dests: 400, shards: 2}, func(w *world) {
+		w.run(warmUp)
+		mend := w.reroute(everywhere, "w2", "d1")
+		first := w.awaitEvent(30*second, 1)
+		w.run(time.Minute)
+		w.reroute(everywhere, "w1 d1", "f1 f2")
+		next := w.awaitEvent(30*second, 2)
+		w.run(time.Minute)
+		mend()
+		w.awaitStatus(40*second, first, event.Undone)
+		if w.awaitStatus(40*second, next, event.Undone); w.event(first).RepairUnseen || !w.event(next).RepairUnseen {
+			w.Fatalf("repair_unseen is %t for the link, and %t for its detour\n%s", w.event(first).RepairUnseen, w.event(next).RepairUnseen, w)
+		}
 	})
 }

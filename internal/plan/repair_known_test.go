@@ -32,6 +32,3 @@ func TestALinkIsSeenMendedThoughALaterChangeKeepsItsPathsAway(t *testing.T) {
 		w.awaitStatus(40*second, id, event.Undone)
 	})
 }
-
-// The site lies beyond the hole, and checks find the paths there at their old TTL. So none is traced.
-func TestAnOutageThatPathsGetRoundByAsManyHopsIsNotCalledMended(t *testing.T) { bypassHole(t, "d1") }

@@ -12,6 +12,6 @@ Its first form failed `TestAFaultThatHealsOntoASilentHopIsUndone`, so it was nar
 A second model showed the price, on the first form. Where the mended router does not answer, the event stayed open, and the link's next failure got no page. The narrow form still leaves such an event open if its detour is as long.
 Both cases give the same traces, and a missed page is the worse mistake.
 
-**Not built.** Closing the round as `repair_unseen` would be true in both cases.
+**Fix.** The round closes as `repair_unseen`, which is true in both cases, by [one closing rule](../one-closing-rule.md).
 
-**Test.** `TestADetourWhoseRouterFallsSilentIsNoRepair`, which is expected to fail (`silent-detour-undoes`).
+**Test.** `TestADetourWhoseRouterFallsSilentIsNoRepair`.

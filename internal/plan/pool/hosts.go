@@ -16,9 +16,9 @@ type Hosting struct {
 	Host   event.ID `cbor:"2,keyasint,omitempty"`
 	// Slow says that the event is on the detour of one whose repair would take other ASes some time.
 	Slow bool `cbor:"3,keyasint,omitempty"`
-	// Ending says that the event's paths are returning, but not through its place: an earlier event is ending too, or they get round it.
+	// Ending says that the event's paths are returning, and Mended is not set. Only a pool of release 0.4.0 reads it.
 	Ending bool `cbor:"6,keyasint,omitempty"`
-	// Mended says that several have come back through its place.
+	// Mended says that the hops which they had lost have answered them again.
 	Mended bool `cbor:"7,keyasint,omitempty"`
 	// Home counts the traces that found a path on its route from before those events, and Abroad those that did not.
 	Home   int `cbor:"4,keyasint,omitempty"`
@@ -26,7 +26,7 @@ type Hosting struct {
 }
 
 func (f *file) hearHosting(now route.Time, shard int, h Hosting) {
-	if f.hosting == nil && (h.Hosted || h.Slow || h.Ending || h.Mended) {
+	if f.hosting == nil && (h.Hosted || h.Slow || h.Mended) {
 		f.hosting = make([]Hosting, len(f.paths))
 	}
 	if f.hosting != nil {
@@ -47,12 +47,6 @@ func (f *file) hosted() (hosted, slow bool) {
 
 // homeward is the longest that an event waits to see where its hosts' paths end up.
 const homeward = 30 * time.Second
-
-// endsUnseen reports whether the paths' return may be another event's doing, and no repair of this one.
-// A few shards that get through the fault show its repair, however many others no longer go that way.
-func (f *file) endsUnseen() bool {
-	return f.share(func(h Hosting) bool { return h.Ending }) > 0.5 && f.share(func(h Hosting) bool { return h.Mended }) < 0.1
-}
 
 // share returns that of the event's paths whose shards say something.
 func (f *file) share(says func(Hosting) bool) float64 {

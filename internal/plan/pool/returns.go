@@ -18,6 +18,8 @@ type returns struct {
 	// run counts the latest looks that all found their paths back, and ran is the time of the first.
 	run int
 	ran route.Time
+	// unproved is since when in this spell the event has waited only for proof of its repair.
+	unproved route.Time
 }
 
 // spell is the latest time in which paths kept being found back.
@@ -45,7 +47,7 @@ const (
 
 func (r *returns) add(now route.Time, shard, back, away int) {
 	if back > 0 && !r.stirring(now) {
-		r.spell = spell{from: now}
+		r.spell, r.unproved = spell{from: now}, 0
 	}
 	if r.run == 0 {
 		r.ran = now

@@ -23,7 +23,7 @@ func (v *Beat) Shape(now route.Time, t spend.Task, o *probe.Order) bool {
 		if t.Purpose == probe.Discover { // which would take no notice of the route
 			o.Purpose = probe.Routes
 		}
-		o.Kind, o.TTLs, o.Known, o.Afresh = probe.Trace, spend.TTLs{}, &home, v.Question(t.Dest).Fleeting
+		o.Kind, o.TTLs, o.Known, o.Afresh = probe.Trace, spend.TTLs{}, &home, v.Question(t.Dest).Fleeting|t.Afresh
 		// The store sets a trace aside if it takes hops on trust where it departs from the stored route.
 		for _, z := range route.Diff(v.Stored(t.Dest), home) {
 			o.Afresh.Add(max(z.NewAt, 1))
@@ -38,7 +38,7 @@ func (v *Beat) Shape(now route.Time, t spend.Task, o *probe.Order) bool {
 				o.Spare.Add(i + 1)
 			}
 		}
-		if o.Afresh = v.Question(t.Dest).Fleeting; r.Stop == route.Unreachable && v.EverCut().Contains(uint32(t.Dest)) {
+		if o.Afresh = v.Question(t.Dest).Fleeting | t.Afresh; r.Stop == route.Unreachable && v.EverCut().Contains(uint32(t.Dest)) {
 			o.Afresh.Add(len(r.Hops)) // spared, its refusal would never be missed
 		}
 		v.askDetours(o, t.Dest, r)

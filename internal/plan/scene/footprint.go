@@ -36,6 +36,7 @@ type Footprint struct {
 	lessons, refused int
 	// barriers counts those traces by where they were stopped.
 	barriers map[cause.Barrier]int
+	passages passages
 	scope    audit.Scope
 	// reported is the number of its paths in this shard.
 	reported int
@@ -91,6 +92,7 @@ func (e *Footprint) Absorb(from *Footprint) {
 	}
 	e.sites, from.sites = append(e.sites, from.sites...), nil
 	e.scope.Absorb(&from.scope)
+	e.passages.absorb(from.passages)
 	for hop, n := range from.left {
 		e.left[hop] += n
 	}

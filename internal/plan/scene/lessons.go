@@ -15,6 +15,7 @@ func (e *Footprint) CountLesson(c *cause.Change) {
 		e.refused++
 	}
 	e.countBarrier(c)
+	e.passages.learn(c)
 	e.AuditScope().AddZone(c.Left(), c.Joined())
 	for _, hop := range c.Left() {
 		e.left[hop]++
@@ -81,16 +82,6 @@ func (e *Footprint) DetourHops() (hops []route.Addr) {
 	}
 	slices.SortFunc(hops, func(a, b route.Addr) int { return cmp.Or(e.joined[b]-e.joined[a], a.Compare(b)) })
 	return hops[:min(len(hops), most)]
-}
-
-// FirstLost returns the first hop of a route that the event has taken paths off, or Silent.
-func (e *Footprint) FirstLost(was route.Route) route.Addr {
-	for _, hop := range was.Hops {
-		if e.left[hop] > e.joined[hop] {
-			return hop
-		}
-	}
-	return route.Silent
 }
 
 // ExcuseSilence lifts the rations of the routers that an outage had cut off, now that it is over. All its paths are about to ask them.

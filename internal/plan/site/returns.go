@@ -22,8 +22,8 @@ type Sight uint8
 const (
 	// NeedsTrace says that no check can tell whether it is back.
 	NeedsTrace Sight = iota
-	// stillAway and StillCutOff say that it is not, and the latter that it leads nowhere.
-	stillAway
+	// StillAway and StillCutOff say that it is not, and the latter that it leads nowhere.
+	StillAway
 	StillCutOff
 	// BackByTrace says that the check agrees with a trace of its return.
 	BackByTrace
@@ -31,11 +31,11 @@ const (
 	BackAtHop
 )
 
-// Look asks a member whether it is back, and reports whether it could. Done is called only if that shows something.
-func (t *Part) Look(now route.Time, d routeset.Dest, done func(route.Time, Sight)) bool {
+// Look asks a member whether it is back, and reports whether it could. Done is called only if that shows something, with the hop that answered.
+func (t *Part) Look(now route.Time, d routeset.Dest, done func(route.Time, Sight, route.Addr)) bool {
 	i, _ := t.find(d)
 	if _, _, refused := t.v.GapBefore(d); refused || scene.Telling(t.q.Cell, t.before(i)) == 0 && (t.e.OnlyCuts() && t.offHop.Contains(uint32(d)) || t.wasCutOff(d)) {
-		done(now, NeedsTrace) // no hop would answer a check once it is back
+		done(now, NeedsTrace, route.Silent) // no hop would answer a check once it is back
 		return true
 	}
 	x, ok := t.ask(now, i, toReturn, pace.Urgent)
@@ -49,13 +49,14 @@ func (t *Part) Look(now route.Time, d routeset.Dest, done func(route.Time, Sight
 		switch found := x.read(now, f); {
 		case found != inPlace && (x.mayHaveHealed(&f.Result) || x.mayBeBack(f) || x.shifted()):
 			t.offHop.Add(uint32(d))
-			done(now, NeedsTrace)
+			done(now, NeedsTrace, f.Result.Hop)
+		case found == gone && x.elsewhere(&f.Result):
 		case found == gone, x.stillCut(&f.Result):
 			t.offHop.Add(uint32(d))
-			done(now, x.away(&f.Result))
+			done(now, x.away(&f.Result), f.Result.Hop)
 		case found != inPlace:
 		case t.offHop.Contains(uint32(d)) || t.offHop.IsEmpty() && t.IsShown(d) || t.e.Status == event.Forming:
-			done(now, BackAtHop)
+			done(now, BackAtHop, f.Result.Hop)
 		default:
 			// It may never have moved. Taking that for an undo would stop the samples that could put it right.
 			if t.e.Stir(now); !t.e.Ebbing(now) && t.marks[i].open() {
@@ -66,6 +67,15 @@ func (t *Part) Look(now route.Time, d routeset.Dest, done func(route.Time, Sight
 	return true
 }
 
+// elsewhere reports whether a look agrees with a stored route that no open event has a part in. The path may have gone home from another's detour.
+func (x *question) elsewhere(r *probe.Result) bool {
+	d := x.Dests[x.member]
+	stored := x.v.Stored(d)
+	moved := func(was scene.Former) bool { return !was.By.Over() && len(route.Diff(was.From, stored)) > 0 }
+	return r.Hop.Answers() && stored.Expect(int(r.TTL)) == r.Hop && !stored.Stop.Broken() && x.e.Status != event.Forming &&
+		!x.e.OnDetour(stored) && !x.q.Cell.Holds(stored) && !slices.ContainsFunc(x.v.Formers(d), moved)
+}
+
 // away reads a look that has not found its path at the site.
 func (x *question) away(r *probe.Result) Sight {
 	switch {
@@ -74,7 +84,7 @@ func (x *question) away(r *probe.Result) Sight {
 	case r.Manner == probe.Refused && x.was.Stop == route.Reached || x.stillCut(r):
 		return StillCutOff
 	}
-	return stillAway
+	return StillAway
 }
 
 // RouteBefore returns the route that a member had when the site was found.

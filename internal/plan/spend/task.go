@@ -28,6 +28,8 @@ type Task struct {
 	Kind    probe.Kind
 	Purpose probe.Purpose
 	TTLs    TTLs
+	// Afresh holds the TTLs that a trace must ask, even if their routers are short of replies.
+	Afresh probe.TTLSet
 	// UnlessTraced, if set, is the time after which any trace of the path makes a hint's task needless.
 	UnlessTraced route.Time
 	// Lapses, if set, is the time after which nobody waits for its result.

@@ -47,14 +47,11 @@ func (a *looker) lookHome(now route.Time, d routeset.Dest) (has, asked bool) {
 	if !has || !e.deserted(now) || !a.v.MayProbe(d) || !a.affords(now) {
 		return has, false
 	}
-	a.lookByTrace(d, func(now route.Time, r route.Route) {
+	a.lookByTrace(now, d, func(now route.Time, r route.Route) {
 		// The earlier event may have come again, and found its detour mended.
 		atSite := !r.Stop.Broken() && slices.ContainsFunc(e.Sites(), func(q *scene.Site) bool { return q.Empty() && q.Cell.Holds(r) })
-		if len(home.Hops) == 0 {
-			e.looked(now, atSite || !r.Stop.Broken() && !e.OnDetour(r))
-			return
-		}
-		e.looked(now, atSite || a.backOn(now, home, r))
+		e.drought = 0
+		e.vote(now, atSite || len(home.Hops) == 0 && !r.Stop.Broken() && !e.OnDetour(r) || a.backOn(now, home, r))
 	})
 	return true, true
 }
@@ -89,7 +86,7 @@ func (a *looker) lookInDrought(now route.Time, d routeset.Dest) bool {
 		return false
 	}
 	homes := append(a.routesBefore(d), e.p.State.Before(l, a.v.VantagePoint, d))
-	a.lookByTrace(d, func(now route.Time, r route.Route) {
+	a.lookByTrace(now, d, func(now route.Time, r route.Route) {
 		if r.Stop.Broken() || e.OnDetour(r) {
 			e.vote(now, false)
 		} else if slices.ContainsFunc(homes, func(home route.Route) bool { return len(home.Hops) > 0 && len(a.v.Zones(now, home, r)) == 0 }) {

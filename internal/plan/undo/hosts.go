@@ -45,74 +45,17 @@ func (a *looker) routesBefore(d routeset.Dest) []route.Route {
 // hostSample is the number of paths that a poll draws.
 const hostSample = 20
 
-// PollHosts finds out whose paths an event has, while it forms and while it ends.
+// PollHosts finds out whose paths an event has, while it forms.
 func (e *Panel) PollHosts(now route.Time) {
 	h := &e.hosting
-	if e.Reported() == 0 || now.Sub(h.polled) < time.Second || !e.p.State.Follows(roster.SecondVersion) {
+	if e.Status != event.Forming || e.Reported() == 0 || now.Sub(h.polled) < time.Second || !e.p.State.Follows(roster.SecondVersion) {
 		return
 	}
 	was := h.Hosting
-	if e.Status == event.Forming {
-		h.polled = now
-		e.findHosts()
-	} else if e.Stirring(now) {
-		h.polled, h.Ending = now, e.endsWithHost(now) || 2*e.bypasses > e.returns
-	}
-	if h.Hosting != was {
+	h.polled = now
+	if e.findHosts(); h.Hosting != was {
 		e.Retell()
 	}
-}
-
-// endsWithHost reports whether most of the paths would be going home now, whatever had become of the event's own fault.
-func (e *Panel) endsWithHost(now route.Time) bool {
-	ending := slices.DeleteFunc(slices.Concat(e.p.scene.Ended(), e.p.scene.Live()), func(o *scene.Footprint) bool {
-		return o.Opened == 0 || o.ID == e.ID || o.Began >= e.Began || o.Over() && (o.Closed < e.Began || now.Sub(o.Closed) > term.Converging) || !o.Over() && now.Sub(o.Stirred()) > term.VouchLife
-	})
-	hosted := 0
-	for i := 0; i < hostSample && len(ending) > 0; i++ {
-		a, d := e.somePath()
-		if slices.ContainsFunc(ending, func(o *scene.Footprint) bool { return o.Ledger().Account(a.v.VantagePoint).State(d).Reported() }) {
-			hosted++
-		}
-	}
-	return 3*hosted >= 2*hostSample || e.isDeserted
-}
-
-// sawRepair reports whether a fair share of the returning paths came back through the event's own fault.
-func (e *Panel) sawRepair() bool { return 4*e.witnesses > e.returns }
-
-// notePassage counts a trace that gets through, by whether it does so at the first hop that the event had cost its path.
-func (a *looker) notePassage(d routeset.Dest, t *route.Trace) {
-	e, was := a.e, a.OldRoute(d)
-	lost := e.FirstLost(was)
-	if t.Route.Stop.Broken() || !a.cost(d, lost) {
-		return
-	}
-	replaces := func(z route.Zone) bool { return slices.Contains(z.Old, lost) && len(z.Joined()) > 0 }
-	switch at := slices.Index(t.Route.Hops, lost); {
-	case at < 0 && e.OnlyCuts() && slices.ContainsFunc(route.Moves(was, t.Route), replaces):
-		e.bypasses++
-	case at >= 0 && (at >= len(t.Details) || !t.Details[at].Carried) && a.Holds(d, t.Route):
-		e.witnesses++
-	}
-}
-
-// noteWitness counts a check that found a path at a hop again. A way round a cut may lead to the hops beyond it too,
-// so those count only once paths have been seen to get through.
-func (a *looker) noteWitness(d routeset.Dest, hop route.Addr) {
-	if panel := a.e; a.cost(d, hop) && (!a.e.Cuts() || panel.witnesses > panel.bypasses || hop == a.e.FirstLost(a.OldRoute(d))) {
-		panel.witnesses++
-	}
-}
-
-// cost reports whether the event took a path off a hop, and no other had as it began. A return there is then its own repair.
-func (a *looker) cost(d routeset.Dest, hop route.Addr) bool {
-	e := a.e
-	had := func(o *scene.Footprint) bool {
-		return o.Opened != 0 && o.Began < e.Began && (!o.Over() || o.Closed > e.Began) && o.TimesLeft(hop) > o.TimesJoined(hop) &&
-			o.Ledger().Account(a.v.VantagePoint).State(d).Reported() && o.AtSite(a.OldRoute(d))
-	}
-	return e.TimesLeft(hop) > 0 && !slices.ContainsFunc(e.p.scene.Ended(), had) && !slices.ContainsFunc(e.p.scene.Live(), had)
 }
 
 func (e *Panel) findHosts() {
@@ -150,7 +93,7 @@ func (a *looker) visit(now route.Time, d routeset.Dest) bool {
 	if len(homes) == 0 || !a.v.MayProbe(d) || !a.affords(now) {
 		return false
 	}
-	a.lookByTrace(d, func(now route.Time, r route.Route) {
+	a.lookByTrace(now, d, func(now route.Time, r route.Route) {
 		spared := slices.ContainsFunc(hosts, func(o *scene.Footprint) bool { return o.Spared(r) })
 		// Something else may have changed its home since. But if that crosses a site, only the site's own hop shows that all is well.
 		if slices.ContainsFunc(homes, func(home route.Route) bool {

@@ -66,10 +66,10 @@ func (e *Panel) look(now route.Time, must bool) bool {
 		return false
 	}
 	if (kept || !a.Foreign(d)) && e.OnlyCuts() { // the later event may be the detour that has ended the cut
-		a.lookHealed(d)
+		a.lookHealed(now, d)
 		return true
 	}
-	a.lookByTrace(d, func(now route.Time, r route.Route) {
+	a.lookByTrace(now, d, func(now route.Time, r route.Route) {
 		// A path that another event has taken elsewhere says nothing either way.
 		holds := func(q *scene.Site) bool {
 			return q.Cell.Holds(r) && !q.Cell.Past && (q.Empty() || !a.Foreign(d)) && !a.detouredTo(d, q.Cell, r)
@@ -87,13 +87,21 @@ func (e *Panel) look(now route.Time, must bool) bool {
 // lookAt asks a path at one of its sites, and reports whether it could.
 func (a *looker) lookAt(now route.Time, t *site.Part, d routeset.Dest) bool {
 	p := a.e.p
-	return t.Look(now, d, func(now route.Time, seen site.Sight) {
+	return t.Look(now, d, func(now route.Time, seen site.Sight, hop route.Addr) {
 		a := p.panels[t.Site.Footprint()].lookerOf(t.Holding) // the event may have been merged since
+		// A few that stay away while the rest are back may be on their way from somewhere else.
+		if lags := a.e.ebbed != 0 && now.Sub(a.e.ebbed) > term.VouchLife/2; lags && seen == site.StillAway && !a.IsTraced(d) {
+			seen = site.NeedsTrace
+		}
 		switch seen {
 		case site.NeedsTrace:
-			a.lookHealed(d)
+			a.lookHealed(now, d)
 		case site.BackAtHop:
+			a.weighCheck(now, d, hop)
 			a.foundAtSite(now, t, d)
+		case site.BackByTrace:
+			a.weigh(now, d, &route.Trace{Route: a.v.Stored(d)})
+			fallthrough
 		default:
 			a.noteLook(now, t, d, seen == site.BackByTrace, seen == site.StillCutOff)
 			a.e.looked(now, seen == site.BackByTrace)
@@ -109,30 +117,33 @@ func (a *looker) seekLesson(now route.Time, d routeset.Dest) bool {
 		e.p.rng.IntN(oneIn) > 0 || !a.v.MayProbe(d) || !a.affords(now) {
 		return false
 	}
-	a.traceForPanel(d, func(route.Time, *route.Trace) {})
+	a.traceForPanel(now, d, func(route.Time, *route.Trace) {})
 	return true
 }
 
 // lookByTrace has a path traced in place of a check at its site.
-func (a *looker) lookByTrace(d routeset.Dest, done func(route.Time, route.Route)) {
-	a.traceForPanel(d, func(now route.Time, t *route.Trace) {
+func (a *looker) lookByTrace(now route.Time, d routeset.Dest, done func(route.Time, route.Route)) {
+	a.traceForPanel(now, d, func(now route.Time, t *route.Trace) {
 		if !a.e.carriedSite(t) {
 			done(now, t.Route)
-			a.notePassage(d, t)
 		}
 	})
 }
 
-func (a *looker) traceForPanel(d routeset.Dest, done func(route.Time, *route.Trace)) {
-	a.v.Urge(a.panelTrace(d, done))
+func (a *looker) traceForPanel(now route.Time, d routeset.Dest, done func(route.Time, *route.Trace)) {
+	a.v.Urge(a.panelTrace(now, d, done))
 }
 
 // panelTrace costs more looks than one.
-func (a *looker) panelTrace(d routeset.Dest, done func(route.Time, *route.Trace)) spend.Task {
+func (a *looker) panelTrace(now route.Time, d routeset.Dest, done func(route.Time, *route.Trace)) spend.Task {
 	a.v.ChargeTrace()
 	e, job := a.e, spend.TraceTask(d, 0, probe.Verify)
+	if e.Stirring(now) { // a busy prober would never come to it
+		job.Purpose, job.Afresh = probe.Reach, a.lostTTLs(d)
+	}
 	job.Done = func(now route.Time, f *shard.Finding) {
 		if f != nil && !e.Over() {
+			a.weigh(now, d, f.Result.Trace)
 			done(now, f.Result.Trace)
 		}
 	}
@@ -175,11 +186,13 @@ func (a *looker) keptAway(d routeset.Dest) bool {
 }
 
 // lookHealed has a path traced for the panel. It is back if it gets through, and has left none of its sites.
-func (a *looker) lookHealed(d routeset.Dest) {
-	a.lookByTrace(d, func(now route.Time, r route.Route) {
+func (a *looker) lookHealed(now route.Time, d routeset.Dest) {
+	a.lookByTrace(now, d, func(now route.Time, r route.Route) {
 		back := a.e.BarredOnly(r) || a.v.SilentAgain(now, d, r) || !r.Stop.Broken() && !a.onlyPasses(d, r) && !slices.ContainsFunc(a.Parts(), func(t *site.Part) bool {
 			return t.Includes(d) && !t.Passes(d, r) && !t.Forsaken(d)
 		})
+		// Another fault may stop it further on.
+		back = back || r.Stop.Broken() && !a.e.Cuts() && a.cameThrough(now, d, &route.Trace{Route: r})
 		if back || a.CutAsBefore(d, r) || !a.e.Stirring(now) || !a.keptAway(d) {
 			uncounted := r.Stop.Broken()
 			for _, t := range a.Parts() {

@@ -1,6 +1,8 @@
 package undo
 
 import (
+	"cmp"
+
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/plan/scene"
@@ -20,14 +22,12 @@ type Panel struct {
 
 	credit float64
 	paid   route.Time
-	// ebbed says that the event was ebbing at the last look.
-	ebbed bool
+	// ebbed is since when the event has been ebbing, if it was at the last look.
+	ebbed route.Time
 	// vouched and belied are when a trace last bore out a check that had found a path back, and when one did not.
 	// vouching is when the trace that is awaited was queued.
 	vouched, belied, vouching route.Time
-	// returns counts the latest looks that found a path back, and witnesses those that found it on a hop which it had lost.
-	// bypasses counts the traces that got round an outage instead.
-	returns, witnesses, bypasses float64
+	proof                     proof
 	// back and away count the looks that the pool has not had.
 	back, away int
 	// cutOff holds the site of each of those that found its path still cut off.
@@ -53,10 +53,13 @@ const (
 // SendLooks asks as many paths as are due.
 func (e *Panel) SendLooks(now route.Time) {
 	p, rate := e.p, float64(calmLooks)
-	if e.ebbed && !e.Ebbing(now) {
+	if e.forgetProof(now); e.Ebbing(now) {
+		e.ebbed = cmp.Or(e.ebbed, now)
+	} else if e.ebbed != 0 {
+		e.ebbed = 0
 		e.DistrustStays()
 	}
-	switch e.ebbed = e.Ebbing(now); {
+	switch {
 	case e.Stirring(now), now.Sub(e.Hurried()) < scene.RecantAfter:
 		rate = stirredLooks
 	case e.Status == event.Forming && now.Sub(e.Began) < term.Converging/4:
@@ -94,25 +97,25 @@ func (a *looker) noteLook(now route.Time, t *site.Part, d routeset.Dest, back, c
 	}
 }
 
+// looked counts a look at a site. The few paths that have stayed in a deserted event do not keep it open.
 func (e *Panel) looked(now route.Time, back bool) {
-	e.drought = 0
-	e.vote(now, back)
+	if e.drought = 0; back || !e.isDeserted || e.Status == event.Forming {
+		e.vote(now, back)
+	}
 }
 
 func (e *Panel) vote(now route.Time, back bool) {
 	if e.CountLook(now, back); back {
 		e.back++
-		e.returns, e.witnesses, e.bypasses = 0.95*e.returns+1, 0.95*e.witnesses, 0.95*e.bypasses
 	} else {
 		e.away++
 	}
 }
 
 // TallyLooks adds what the pool has not had to the event's tally.
-func (e *Panel) TallyLooks(t *pool.Tally) {
+func (e *Panel) TallyLooks(now route.Time, t *pool.Tally) {
 	t.Back, t.Away, t.Hosting, t.CutOff = e.back, e.away, e.hosting.Hosting, e.cutOff
-	if e.sawRepair() {
-		t.Hosting.Ending, t.Hosting.Mended = false, e.witnesses > 1
-	}
+	t.Hosting.Mended = e.proof.seen
+	t.Hosting.Ending = e.Stirring(now) && !t.Hosting.Mended
 	e.back, e.away, e.hosting.Home, e.hosting.Abroad, e.cutOff = 0, 0, 0, 0, nil
 }

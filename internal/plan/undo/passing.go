@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"changewatch.dev/changewatch/internal/plan/cause"
-	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/site"
 	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
@@ -34,13 +33,10 @@ func (a *looker) foundAtSite(now route.Time, t *site.Part, d routeset.Dest) {
 	back := func(now route.Time) {
 		t.Site.SawBack(now)
 		e.looked(now, true)
-		if t.Includes(d) {
-			was := t.RouteBefore(d)
-			a.noteWitness(d, was.At(scene.Telling(t.Site.Cell, was)))
-		}
 	}
 	if now.Sub(e.vouched) < term.VouchLife || e.Status == event.Forming || e.OnlyCuts() {
 		back(now)
+		a.seekProof(now, d)
 		return
 	}
 	if now.Sub(e.belied) >= term.VouchLife {
@@ -52,7 +48,7 @@ func (a *looker) foundAtSite(now route.Time, t *site.Part, d routeset.Dest) {
 		return
 	}
 	e.vouching = now
-	job := a.panelTrace(d, func(now route.Time, trace *route.Trace) {
+	job := a.panelTrace(now, d, func(now route.Time, trace *route.Trace) {
 		e.vouching = 0
 		if r := trace.Route; a.onlyPasses(d, r) {
 			e.vouched, e.belied = 0, now

@@ -102,7 +102,7 @@ type Event struct {
 	Cause  Cause   `cbor:"25,keyasint,omitempty"`
 	// Background marks a small change near the edge.
 	Background bool `cbor:"26,keyasint,omitempty"`
-	// RepairUnseen says that it was undone as its paths took a way that avoids its place, so that its own fault may last.
+	// RepairUnseen says that it ended with no reply from the hops that its paths had lost, so that its own fault may last.
 	RepairUnseen bool `cbor:"31,keyasint,omitempty"`
 	// Outcome is set as a shown incident settles by age, or as the way back from one that had.
 	Outcome Outcome `cbor:"40,keyasint,omitempty"`
