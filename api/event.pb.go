@@ -2550,12 +2550,13 @@ type Path struct {
 	// In an event: the route that it moved the path to, measured or predicted; unset if it did not, or nothing is known.
 	NewRoute *Route `protobuf:"bytes,5,opt,name=new_route,json=newRoute,proto3" json:"new_route,omitempty"`
 	// Outside an event: the path's route, with the same meanings as in GetRouteResponse.
-	Route     *Route                 `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
-	Current   *bool                  `protobuf:"varint,7,opt,name=current,proto3,oneof" json:"current,omitempty"`
-	Staleness Staleness              `protobuf:"varint,8,opt,name=staleness,proto3,enum=changewatch.v1.Staleness" json:"staleness,omitempty"`
-	CheckedAt *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
-	Imported  bool                   `protobuf:"varint,10,opt,name=imported,proto3" json:"imported,omitempty"`
-	OwnFlow   bool                   `protobuf:"varint,11,opt,name=own_flow,json=ownFlow,proto3" json:"own_flow,omitempty"`
+	Route        *Route                 `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
+	Current      *bool                  `protobuf:"varint,7,opt,name=current,proto3,oneof" json:"current,omitempty"`
+	Staleness    Staleness              `protobuf:"varint,8,opt,name=staleness,proto3,enum=changewatch.v1.Staleness" json:"staleness,omitempty"`
+	CheckedAt    *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
+	Imported     bool                   `protobuf:"varint,10,opt,name=imported,proto3" json:"imported,omitempty"`
+	OwnFlow      bool                   `protobuf:"varint,11,opt,name=own_flow,json=ownFlow,proto3" json:"own_flow,omitempty"`
+	PresumedBack *Presumption           `protobuf:"bytes,53,opt,name=presumed_back,json=presumedBack,proto3" json:"presumed_back,omitempty"`
 	// In an event, with routes, for a changed path: the probe that showed it to have moved.
 	Proof *Proof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	// If asked for: its destination's labels and origin today and, for a latest route, the open events that report the path.
@@ -2671,6 +2672,13 @@ func (x *Path) GetOwnFlow() bool {
 		return x.OwnFlow
 	}
 	return false
+}
+
+func (x *Path) GetPresumedBack() *Presumption {
+	if x != nil {
+		return x.PresumedBack
+	}
+	return nil
 }
 
 func (x *Path) GetProof() *Proof {
@@ -3881,7 +3889,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\thop_table\x18\x04 \x03(\tR\bhopTable\x12\x19\n" +
 	"\bevent_id\x18\x05 \x01(\x04R\aeventId\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\rR\x05round\x121\n" +
-	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xba\x05\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xfc\x05\n" +
 	"\x04Path\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12/\n" +
@@ -3895,7 +3903,8 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"checked_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\tcheckedAt\x12\x1a\n" +
 	"\bimported\x18\n" +
 	" \x01(\bR\bimported\x12\x19\n" +
-	"\bown_flow\x18\v \x01(\bR\aownFlow\x12+\n" +
+	"\bown_flow\x18\v \x01(\bR\aownFlow\x12@\n" +
+	"\rpresumed_back\x185 \x01(\v2\x1b.changewatch.v1.PresumptionR\fpresumedBack\x12+\n" +
 	"\x05proof\x18\x0f \x01(\v2\x15.changewatch.v1.ProofR\x05proof\x128\n" +
 	"\x06labels\x18( \x03(\v2 .changewatch.v1.Path.LabelsEntryR\x06labels\x12\x10\n" +
 	"\x03asn\x18) \x01(\rR\x03asn\x12\x1b\n" +
@@ -4087,7 +4096,8 @@ var file_changewatch_v1_event_proto_goTypes = []any{
 	(*Change)(nil),                // 50: changewatch.v1.Change
 	(*Route)(nil),                 // 51: changewatch.v1.Route
 	(Staleness)(0),                // 52: changewatch.v1.Staleness
-	(*GetRouteResponse)(nil),      // 53: changewatch.v1.GetRouteResponse
+	(*Presumption)(nil),           // 53: changewatch.v1.Presumption
+	(*GetRouteResponse)(nil),      // 54: changewatch.v1.GetRouteResponse
 }
 var file_changewatch_v1_event_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Event.status:type_name -> changewatch.v1.EventStatus
@@ -4152,34 +4162,35 @@ var file_changewatch_v1_event_proto_depIdxs = []int32{
 	51, // 59: changewatch.v1.Path.route:type_name -> changewatch.v1.Route
 	52, // 60: changewatch.v1.Path.staleness:type_name -> changewatch.v1.Staleness
 	44, // 61: changewatch.v1.Path.checked_at:type_name -> google.protobuf.Timestamp
-	27, // 62: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
-	42, // 63: changewatch.v1.Path.labels:type_name -> changewatch.v1.Path.LabelsEntry
-	44, // 64: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
-	44, // 65: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
-	43, // 66: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
-	32, // 67: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
-	49, // 68: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
-	1,  // 69: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
-	44, // 70: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
-	6,  // 71: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
-	31, // 72: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
-	32, // 73: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
-	33, // 74: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
-	1,  // 75: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
-	44, // 76: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
-	6,  // 77: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
-	44, // 78: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
-	53, // 79: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
-	39, // 80: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
-	38, // 81: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
-	7,  // 82: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
-	1,  // 83: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
-	1,  // 84: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	53, // 62: changewatch.v1.Path.presumed_back:type_name -> changewatch.v1.Presumption
+	27, // 63: changewatch.v1.Path.proof:type_name -> changewatch.v1.Proof
+	42, // 64: changewatch.v1.Path.labels:type_name -> changewatch.v1.Path.LabelsEntry
+	44, // 65: changewatch.v1.Proof.at:type_name -> google.protobuf.Timestamp
+	44, // 66: changewatch.v1.CountPathsResponse.as_of:type_name -> google.protobuf.Timestamp
+	43, // 67: changewatch.v1.CountPathsResponse.states:type_name -> changewatch.v1.CountPathsResponse.StatesEntry
+	32, // 68: changewatch.v1.CountPathsResponse.accounts:type_name -> changewatch.v1.Account
+	49, // 69: changewatch.v1.CountPathsResponse.watched:type_name -> changewatch.v1.Watched
+	1,  // 70: changewatch.v1.MembershipRequest.states:type_name -> changewatch.v1.PathState
+	44, // 71: changewatch.v1.MembershipUpdate.as_of:type_name -> google.protobuf.Timestamp
+	6,  // 72: changewatch.v1.MembershipUpdate.events:type_name -> changewatch.v1.Event
+	31, // 73: changewatch.v1.MembershipUpdate.numberings:type_name -> changewatch.v1.Numbering
+	32, // 74: changewatch.v1.MembershipUpdate.accounts:type_name -> changewatch.v1.Account
+	33, // 75: changewatch.v1.Account.sets:type_name -> changewatch.v1.PathSet
+	1,  // 76: changewatch.v1.PathSet.state:type_name -> changewatch.v1.PathState
+	44, // 77: changewatch.v1.WatchEventsResponse.as_of:type_name -> google.protobuf.Timestamp
+	6,  // 78: changewatch.v1.WatchEventsResponse.events:type_name -> changewatch.v1.Event
+	44, // 79: changewatch.v1.ExplainPathResponse.as_of:type_name -> google.protobuf.Timestamp
+	54, // 80: changewatch.v1.ExplainPathResponse.route:type_name -> changewatch.v1.GetRouteResponse
+	39, // 81: changewatch.v1.ExplainPathResponse.standings:type_name -> changewatch.v1.Standing
+	38, // 82: changewatch.v1.ExplainPathResponse.earlier:type_name -> changewatch.v1.EarlierMove
+	7,  // 83: changewatch.v1.EarlierMove.round:type_name -> changewatch.v1.Round
+	1,  // 84: changewatch.v1.EarlierMove.state:type_name -> changewatch.v1.PathState
+	1,  // 85: changewatch.v1.Standing.state:type_name -> changewatch.v1.PathState
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_event_proto_init() }

@@ -1579,6 +1579,9 @@ components:
           title: watched
           description: 'For a past time: from when the route was measured until that time.'
           $ref: '#/components/schemas/changewatch.v1.Watched'
+        presumed_back:
+          title: presumed_back
+          $ref: '#/components/schemas/changewatch.v1.Presumption'
       title: GetRouteResponse
       additionalProperties: false
     changewatch.v1.GetStatusRequest:
@@ -2922,6 +2925,9 @@ components:
         own_flow:
           type: boolean
           title: own_flow
+        presumed_back:
+          title: presumed_back
+          $ref: '#/components/schemas/changewatch.v1.Presumption'
         proof:
           title: proof
           description: 'In an event, with routes, for a changed path: the probe that showed it to have moved.'
@@ -3063,6 +3069,35 @@ components:
         - PRESENCE_PERHAPS
         - PRESENCE_SURELY
       description: Presence says whether a fault is at a place.
+    changewatch.v1.Presumption:
+      type: object
+      properties:
+        event_id:
+          type:
+            - integer
+            - string
+          title: event_id
+          format: int64
+        round:
+          type: integer
+          title: round
+        checked:
+          type: integer
+          title: checked
+          description: Random checks of the event's paths in this path's shard since the undo, and how many of them did not find their path back.
+        not_back:
+          type: integer
+          title: not_back
+        most_away:
+          type: number
+          title: most_away
+          format: double
+          description: With 95% confidence, no more than this share of those paths were still away.
+      title: Presumption
+      additionalProperties: false
+      description: |-
+        Presumption says that a path is taken to be on its route from before an undone event, though no probe of its own has shown that yet.
+         Its route is not current, and may be the detour.
     changewatch.v1.Progress:
       type: object
       properties:

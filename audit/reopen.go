@@ -52,7 +52,7 @@ func (e endpoint) contents(ctx context.Context, streamed, blur bool) contents {
 		req := &api.ListPathsRequest{EventId: event, Round: round, Details: true, PageSize: 60}
 		take := func(_ call, page *api.ListPathsResponse) {
 			for _, p := range page.GetPaths() {
-				if p.Current, p.Staleness = nil, 0; blur {
+				if p.Current, p.Staleness, p.PresumedBack = nil, 0, nil; blur {
 					all[fmt.Sprint("path ", pathOf(p), " in event ", event)] += listedOnly
 					if s := p.GetState(); s == api.PathState_PATH_STATE_CHANGED || s == api.PathState_PATH_STATE_UNCHANGED {
 						all[fmt.Sprint(s, " path ", pathOf(p), " in event ", event)] += listedOnly

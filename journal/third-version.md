@@ -27,6 +27,7 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | The paths that a settled incident [never traced](homes.md) | A suspicion with the round -4 or -5, and `Change.Settled` | Their traces can make a second event |
 | Whether a settled event may be a fault | `Event.Outcome` | It is guessed from the leads |
 | The hop before a first route's refusal is in question, and a cut at a round's sites is no measured old route | Suspicions and proofs | Only the end is, and it may be |
+| Paths that are [presumed back](presumed-back.md) after an undo | `Decisions.Presume`, and a vantage point's homecomings | They are only suspected |
 | How long a prober had been [quiet](bugs/gap-began-at-last-call.md) | `Quiet` in `Heard` and in `Stops` | A gap begins at the last call |
 
 ## Sent at any version

@@ -96,7 +96,7 @@ func New(cfg Config, state *shard.State, now route.Time) *Planner {
 		Reconsider: func(q *scene.Site, v *scene.Vantage) { p.triage.ReconsiderFor(q, v) },
 		FollowUp:   func(a *report.Account, c *scene.Change) { p.dossierOf(a).search.FollowUp(a, c) },
 	})
-	p.undo = undo.New(t, p.evidence, p.scene, p.books, p.sites, rng)
+	p.undo = undo.New(t, p.spend, p.evidence, p.scene, p.books, p.sites, rng)
 	p.triage = triage.New(t, p.spend, p.evidence, p.scene, p.books, p.sites, p.undo, rng)
 	p.search = search.New(t, p.spend, p.evidence, p.scene, p.books, rng, lots, search.Links{Refer: p.sites.Refer, Watched: p.triage.Watched})
 	p.routine = routine.New(t, p.spend, p.evidence, p.scene, p.books, p.triage, rng)
@@ -190,6 +190,7 @@ func (p *Planner) Decide(now route.Time) shard.Decisions {
 	p.scene.CountLostTime(now)
 	p.triage.Run(now)
 	p.pursue(now)
+	p.undo.SpotCheck(now)
 	if now.Sub(p.tidied) >= 10*time.Second {
 		p.tidy(now)
 	}

@@ -1,6 +1,6 @@
 // Numbers, times and the API's terms, in words. Times are in UTC, as on the command line.
 import { timestampMs, type Timestamp } from "@bufbuild/protobuf/wkt";
-import { PathState, Staleness, Stop, type Event, type Packets, type Round, type Route } from "./messages";
+import { PathState, Staleness, Stop, type Event, type Packets, type Presumption, type Round, type Route } from "./messages";
 
 export const millis = (t: Timestamp | undefined) => (t ? timestampMs(t) : 0);
 
@@ -72,6 +72,13 @@ export const stateOf = (name: string) => PathState[name.toUpperCase() as keyof t
 export const words = (name: string | undefined) => (name ?? "").toLowerCase().replaceAll("_", " ");
 
 export const movedStates = [PathState.CHANGED, PathState.INFERRED_CHANGED];
+
+// notCurrent says why a route is not.
+export function notCurrent({ staleness, presumedBack: p }: { staleness: Staleness; presumedBack?: Presumption }): string {
+  if (!p) return whyStale[staleness];
+  const bound = Math.ceil(1000 * p.mostAway) / 10;
+  return `presumed back on its route from before event ${p.eventId}; random checks show that at most ${bound}% of such paths are not`;
+}
 
 export const whyStale: Record<Staleness, string> = {
   [Staleness.UNSPECIFIED]: "",

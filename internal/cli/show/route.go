@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -45,6 +46,10 @@ func Trace(w io.Writer, r *api.GetRouteResponse) {
 func currency(r *api.GetRouteResponse) string {
 	if r.GetCurrent() {
 		return "current"
+	}
+	if p := r.GetPresumedBack(); p != nil {
+		return fmt.Sprintf("not current: presumed back on its route from before event %d, since %s of %s were, so that at most %.1f%% are not",
+			p.GetEventId(), Number(p.GetChecked()-p.GetNotBack()), Count(p.GetChecked(), "random path"), math.Ceil(1000*p.GetMostAway())/10)
 	}
 	return "not current: " + staleness[r.GetStaleness()]
 }

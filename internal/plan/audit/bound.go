@@ -26,6 +26,9 @@ func unseen(misses int) float64 { return -(math.Log(risk) + float64(misses)*math
 // strideOf is 1/t for a chance of being drawn. It is infinite for none.
 func strideOf(chance float64) float64 { return 1 / math.Abs(math.Log1p(-min(chance, 1))) }
 
+// MostMissed bounds the share of some paths that a look would miss, after so many were drawn from them at random. It is infinite for none.
+func MostMissed(looks, misses int) float64 { return unseen(misses) / float64(looks) }
+
 // Enough returns the chance with which paths must be drawn to vouch for 99%, when so many are reported.
 func Enough(reported int) float64 {
 	const allowedMisses = 2

@@ -14,20 +14,22 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// Judge holds the panels of the live events.
+// Judge holds the panels of the live events, and the spot checks of those that are undone.
 type Judge struct {
 	*term.Term
-	evidence *evidence.Reader
-	scene    *scene.Scene
-	books    *report.Books
-	sites    *site.Sampler
-	rng      *rand.Rand
-	panels   map[*scene.Footprint]*Panel
+	spend      *spend.Spender
+	evidence   *evidence.Reader
+	scene      *scene.Scene
+	books      *report.Books
+	sites      *site.Sampler
+	rng        *rand.Rand
+	panels     map[*scene.Footprint]*Panel
+	spotChecks map[*scene.Footprint]*spotCheck
 }
 
 // New returns one with no panel.
-func New(t *term.Term, e *evidence.Reader, sc *scene.Scene, b *report.Books, s *site.Sampler, rng *rand.Rand) *Judge {
-	return &Judge{Term: t, evidence: e, scene: sc, books: b, sites: s, rng: rng, panels: map[*scene.Footprint]*Panel{}}
+func New(t *term.Term, sp *spend.Spender, e *evidence.Reader, sc *scene.Scene, b *report.Books, s *site.Sampler, rng *rand.Rand) *Judge {
+	return &Judge{Term: t, spend: sp, evidence: e, scene: sc, books: b, sites: s, rng: rng, panels: map[*scene.Footprint]*Panel{}, spotChecks: map[*scene.Footprint]*spotCheck{}}
 }
 
 // Open begins to ask an event's paths whether they are back.

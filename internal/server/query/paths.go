@@ -293,7 +293,7 @@ func (l *lister) listLatest(s *shard.State, vp *shard.VantagePoint, dests []rout
 		p, stale := add(d), freshness.of(vp, d)
 		measured, checked := vp.Routes.Times(d)
 		p.Current, p.Staleness, p.CheckedAt = new(stale == 0), stale, wire.Stamp(checked)
-		if routed {
+		if p.PresumedBack = freshness.presumed(vp, d, stale); routed {
 			l.measured(p, route.Trace{Route: r, At: measured, Details: details[d].Details, Mixed: details[d].Mixed}, vp.Routes.Source(d))
 		}
 		if l.q.Labels {

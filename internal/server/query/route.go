@@ -170,11 +170,12 @@ func (p heldPath) current(name Path) (*api.GetRouteResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	stale := p.freshness(p.state).of(p.vp, p.dest)
+	freshness := p.freshness(p.state)
+	stale := freshness.of(p.vp, p.dest)
 	_, checked := p.vp.Routes.Times(p.dest)
 	res := &api.GetRouteResponse{
 		VantagePoint: string(name.VP), Destination: name.Dest.String(), CheckedAt: wire.Stamp(checked),
-		Current: stale == 0, Staleness: stale, VantagePointHeardAt: wire.Stamp(p.vp.Heard),
+		Current: stale == 0, Staleness: stale, PresumedBack: freshness.presumed(p.vp, p.dest, stale), VantagePointHeardAt: wire.Stamp(p.vp.Heard),
 	}
 	if !ok {
 		return res, nil

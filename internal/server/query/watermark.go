@@ -76,6 +76,18 @@ func (f freshness) of(vp *shard.VantagePoint, d routeset.Dest) api.Staleness {
 	return api.Staleness_STALENESS_UNSPECIFIED
 }
 
+// presumed returns what random checks say of a path whose route is not current only for an undone event, or nil.
+func (f freshness) presumed(vp *shard.VantagePoint, d routeset.Dest, stale api.Staleness) *api.Presumption {
+	if stale != api.Staleness_STALENESS_SUSPECTED && stale != api.Staleness_STALENESS_DOUBTED || f.adrift {
+		return nil
+	}
+	p, ok := vp.Presumed(d, f.now)
+	if !ok || slices.ContainsFunc(f.unheeded, func(e *event.Event) bool { return f.concerns(e, vp, d) }) {
+		return nil
+	}
+	return &api.Presumption{EventId: uint64(p.Event), Round: uint32(p.Round), Checked: uint32(p.Checked), NotBack: uint32(p.Missed), MostAway: float64(p.MostAway) / 1e6}
+}
+
 // concerns reports whether the shard might doubt a route once it has heeded an event:
 // the round that reports the path is over, or the route crosses a lead that the shard has not followed.
 func (f freshness) concerns(e *event.Event, vp *shard.VantagePoint, d routeset.Dest) bool {

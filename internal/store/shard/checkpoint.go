@@ -88,6 +88,7 @@ const (
 	pathGapsPart
 	overImportedPart
 	everCutPart
+	homecomingsPart
 	vpParts
 )
 
@@ -147,7 +148,7 @@ func (v *VantagePoint) capture() func(kv.Writer) {
 	parts := [vpParts]func() []byte{
 		suspicionsPart: v.suspicions.capture(), pathGapsPart: v.pathGaps.capture(),
 		droppedPart: v.past.dropped.capture(), mixedPart: v.past.mixed.capture(), turnsPart: v.past.captureTurns(),
-		overImportedPart: v.overImported.capture(), everCutPart: v.everCut.capture(),
+		overImportedPart: v.overImported.capture(), everCutPart: v.everCut.capture(), homecomingsPart: v.homecomings.capture(),
 	}
 	if v.notes.unsaved {
 		parts[notesPart] = (&notes{v.notes.doubts.clone(), v.notes.detoured.Clone(), v.notes.outdated.Clone(), true}).encode
@@ -287,7 +288,7 @@ func (s *State) loadVP(saved *VantagePoint) (err error) {
 		notesPart:      func(value []byte) error { return vp.notes.decode(value, s.table) },
 		suspicionsPart: vp.suspicions.decode, coursesPart: vp.courses.load, repliesPart: vp.replies.decode,
 		droppedPart: vp.past.dropped.decode, mixedPart: vp.past.mixed.decode, turnsPart: vp.past.decodeTurns, pathGapsPart: vp.pathGaps.decode,
-		overImportedPart: vp.overImported.decode, everCutPart: vp.everCut.decode,
+		overImportedPart: vp.overImported.decode, everCutPart: vp.everCut.decode, homecomingsPart: vp.homecomings.decode,
 	}
 	for part := notesPart; part < vpParts && err == nil; part++ {
 		if parts[part] != nil {

@@ -219,6 +219,7 @@ func (a *applier) tidy() {
 		for _, vp := range a.vps {
 			vp.changeIndex.age(a.now)
 			vp.foldBatches(a.now)
+			vp.homecomings.forget(a.now)
 		}
 		a.forgetStrays()
 		a.forgetStirs()

@@ -26,15 +26,16 @@ type Decisions struct {
 	// Ways says which of a balancer's hops a vantage point's own packets have ceased to take, or take again.
 	Ways []Way `cbor:"52,keyasint,omitempty"`
 	// Shown lists the events whose open round clients have just been told of.
-	Shown  []event.ID    `cbor:"5,keyasint,omitempty"`
-	Events []EventUpdate `cbor:"3,keyasint,omitempty"`
+	Shown   []event.ID    `cbor:"5,keyasint,omitempty"`
+	Events  []EventUpdate `cbor:"3,keyasint,omitempty"`
+	Presume []Presume     `cbor:"87,keyasint,omitempty"`
 	// Refreeze lists vantage points whose overlays are to be folded into new trees. A large tree comes a moment later.
 	Refreeze []route.VP `cbor:"4,keyasint,omitempty"`
 }
 
 // Empty reports whether there is nothing to commit.
 func (d Decisions) Empty() bool {
-	return len(d.Fates)+len(d.Late)+len(d.Varying)+len(d.VaryingAt)+len(d.Unvarying)+len(d.Ways)+len(d.Shown)+len(d.Events)+len(d.Refreeze) == 0
+	return len(d.Fates)+len(d.Late)+len(d.Varying)+len(d.VaryingAt)+len(d.Unvarying)+len(d.Ways)+len(d.Shown)+len(d.Events)+len(d.Presume)+len(d.Refreeze) == 0
 }
 
 // EventUpdate changes one event's ledger. It is ignored if that round is closed, or a later one has begun.
@@ -129,6 +130,9 @@ func (a *applier) decide(d *Decisions) {
 		} else {
 			a.update(&d.Events[i])
 		}
+	}
+	for _, p := range d.Presume {
+		a.presume(p)
 	}
 	for _, name := range d.Refreeze {
 		if vp := a.VP(name); vp != nil {

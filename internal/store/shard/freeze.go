@@ -134,6 +134,7 @@ func (a *applier) endSuspicions(l *EventLedger, acc *account, status event.Statu
 	if status == event.Undone {
 		acc.vp.suspicions.dropBatches(func(b *batchSuspicion) bool { return b.report == l.roundID() })
 		a.doubtReturn(l, acc)
+		a.awaitHomecoming(l, acc)
 		return
 	}
 	unsure := acc.inDoubt()

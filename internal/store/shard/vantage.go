@@ -55,6 +55,8 @@ type VantagePoint struct {
 	// These begin at cluster version 2. overImported has the paths whose checked route an import has replaced,
 	// and everCut those that have had a route which stops short of the one before.
 	overImported, everCut pathSet
+	// homecomings begin at cluster version 3.
+	homecomings homecomings
 	// stopped and faded are indexes, and are not stored.
 	stopped, faded roaring.Bitmap
 }

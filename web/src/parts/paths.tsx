@@ -3,7 +3,7 @@ import type { CallOptions } from "@connectrpc/connect";
 import type { ComponentChildren } from "preact";
 import { useMemo } from "preact/hooks";
 import { api, type PathQuery } from "../api";
-import { ago, broken, count, ending, number, stateName, whyStale } from "../format";
+import { ago, broken, count, ending, notCurrent, number, stateName, whyStale } from "../format";
 import { useLive } from "../live";
 import type { CountPathsResponse, ListPathsResponse, Path, Route } from "../messages";
 import { go, pathLink, varied, type Params } from "../router";
@@ -133,7 +133,7 @@ export function Latest({
         { head: "Checked", cell: (p) => ago(p.checkedAt, page.asOf) },
         {
           head: "Current",
-          cell: (p) => (p.current ? "yes" : <span class="warn">no: {whyStale[p.staleness]}</span>),
+          cell: (p) => (p.current ? "yes" : <span class="warn">no: {notCurrent(p)}</span>),
           class: "fill",
         },
       ]}

@@ -9,12 +9,12 @@ import {
   iso,
   millis,
   movedStates,
+  notCurrent,
   packets,
   period,
   stateName,
   states,
   when,
-  whyStale,
   words,
 } from "../format";
 import { useLive } from "../live";
@@ -174,7 +174,7 @@ function outcome(event: Event, p: Path, cutOff: boolean, unreturned?: Path[], no
 }
 
 function standing(r: GetRouteResponse): string {
-  const stale = r.current ? "" : `Not current: ${whyStale[r.staleness]}. `;
+  const stale = r.current ? "" : `Not current: ${notCurrent(r)}. `;
   return (
     stale +
     (r.route

@@ -1,0 +1,32 @@
+# Presuming paths back after an undo
+
+**Problem.** After a reroute is undone, each of its paths needs a reply of its own to be current, since [a repair may leave a few behind](bugs/unprobed-taken-for-back.md). Most of those probes ask the mended routers, within `hop_cap`.
+In `bad-day.yaml` at full size, 6% of the core link's million paths were current a minute after its repair. The rest read `suspected`, just like paths of which nothing good is known.
+
+**What was there already.** A path that a check had shown moved is doubted at that check's TTL alone, and one agreeing reply there lifts it. An inferred path needs one reply from each site that it crosses. An outage's alert says "recovering: N of M paths checked, all back". Only the presumption was missing.
+
+**Decision.** As a round is undone, the shard keeps the set of its paths at each vantage point. The planner draws from those that nothing has probed since, checks each at a site's hop, and logs the counts with a bound. Reads then give `presumed_back` beside the route's staleness.
+
+| Choice | Why |
+|---|---|
+| A field beside `staleness`, and no new value of it | Clients and alerts that know `suspected` go on working, and nothing can take it for current |
+| Its own draw, and not the chores' checks | Those are spread evenly over vantage points, and not over paths. A path that is silent never passes one, so those that have passed are no sample |
+| A bound for each shard | It needs no word from the pool, and survives a failover in the shard's log. A bound for each vantage point would take 25 times the checks of one router |
+| The [audit's](audit.md) bound | It holds however often it is read. 75 checks give 5%, and 375 give 1% |
+| Outcomes count in the order of the draw | Replies come before silences, so the first outcomes would flatter |
+| Paths that are stored on the detour are presumed too | They are 1% of a core link's and 7% of a depeering's, and each needs a trace |
+| Outages are left out | Their alerts [wait for each path](set-of-cut-paths.md#closing-a-large-outage), whose check asks its own destination |
+
+## Measured
+
+In `eval`, by reading every sixteenth path's standing each 5 s. There is no score for it yet.
+
+MEASURED
+
+**A wrong first rule.** A path was presumed only if every suspicion on it dated from a round that had it. But any incident's undo suspects all detours, so a second event's end took the presumption from the first one's traced paths: 0.8% of the link's, which held it at 98.9%, and 7% of the depeering's.
+
+## What is left
+
+- The bound is for the time of the checks, and for a shard. Ten paths that are left behind among a million are presumed back with the rest, until their own check.
+- A path that another open event may have moved is not presumed.
+- A round with under 64 paths in a shard gets no presumption there, so a small flap's routes are as often not current as before.
