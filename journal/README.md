@@ -36,6 +36,8 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Withholding a small event's inferences](withheld-inferences.md)
 - [Claims and their evidence](claims-and-evidence.md)
 - [Telling a repair from a failure](undo-and-repair.md)
+- [One closing rule: a repair needs a reply from the lost hops](one-closing-rule.md)
+- [Presuming paths back after an undo](presumed-back.md)
 - [Where a path was, after its event has gone](homes.md)
 - [What makes sites one cause](one-cause.md)
 
@@ -57,7 +59,6 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Making the model fit to run](model-cost.md)
 - [What the planner costs at full size](planner-cost.md)
 - [Dividing the planner](dividing-the-planner.md)
-- [One closing rule: a repair needs a reply from the lost hop](one-closing-rule.md). Not merged yet.
 - [Bounding the model's work](model-budgets.md)
 - [The model: why it misses events, and why it lags on busy servers](model-misses.md)
 - [The new planner on real servers at full size](model-at-scale.md)

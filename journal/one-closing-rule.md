@@ -1,20 +1,41 @@
-# One closing rule: a repair needs a reply from the lost hop
-
-**Not merged yet.** It is [a patch](one-closing-rule/rule.patch) on `0fb47e62`, with its tests and documents, and it removes two known issues. The figures below are from before the changes to [grouping](one-cause.md) and to the shares of samples, so measure it once more. On `0fb47e62` the planner's, the pool's and `eval`'s tests pass with it, but for one seed of `TestAFailureThatWaitsForARepairIsShownForThePathsThatStayAway`, which [failed without it too](bugs/deserted-by-a-small-sample.md).
+# One closing rule: a repair needs a reply from the lost hops
 
 **Problem.** A round that closed was taken for mended unless a rule doubted it: its host was ending, most of its paths had a home elsewhere, or most traces went round its cut. Each false all-clear needed one more rule, and two were open. An outage that paths got round by as many hops was never traced, since checks found them at a site beyond the hole. A detour whose router fell silent matched the old route.
 
-**Decision.** Turn the burden round. When a round ends has not changed. But it is marked `repair_unseen` unless paths that are back draw replies from the first hop that the event had cost them (`undo/proof.go`). A check is proof if it asked that very hop. Otherwise a trace must, and it may not spare that hop's router. `endsWithHost`, `sawRepair`, `notePassage`, `noteWitness` and the count of bypasses are gone.
-
-Three details were kept from the old rules, or are needed for the new one:
-
-- A hop that an earlier event had cost the same path is passed over, since that one's repair brings the path back there.
-- A path that only gained hops, or lost silent ones, has its site's hop in place of a lost one.
-- A quarter of a shard's latest returns must be answered, and shards with a tenth of the paths must say so. One reply could be from a path that never was at the fault.
+**Decision.** Turn the burden round. A round is marked `repair_unseen` unless one of its paths comes through a *passage*: the hops that the event's traced paths lost together (`scene/passages.go`, `undo/proof.go`). The pool waits 3 s for that before it sets the mark, while the shards trace.
+`endsWithHost`, `sawRepair`, `notePassage`, `noteWitness`, `cost` and the count of bypasses are gone.
 
 Shards still send `Hosting.Ending`, so that a pool of 0.4.0 marks rounds rightly during an upgrade. The new pool reads only `Mended`, which those shards send too. No mixed cluster was run.
 
+## How it came to this
+
+Every vote and trace of the panel was printed with the line that cast it, and each wrong mark was read. Seeds from 200000 are of `bugs/n-healed-black-hole.yaml`, and those from 61079 are drawn.
+
+| Form | What went wrong | Seed |
+|---|---|---|
+| [The first](one-closing-rule/rule.patch): a path is answered by the first hop of its old route that the event lost | The old route of a path on another's detour is often its home, which has only a hop beyond the fault. And where both links of a router fail in turn, paths go home by that router | 200019; `TestAFaultOnADetourIsNotCalledMendedWhenItsPathsGoHomeByItsFirstHop` |
+| All the hops that lessons lost together | A path that took its host's detour unseen, and went dark there, had "lost" its home. Such lessons are passed over | 200019, 200056 |
+| A passage needs a quarter of the largest one's lessons | Lessons go by sites and not by paths, so a hole's second link had too few. It is now a sixteenth | 200026 |
+| A check that finds a path at its site is a reply from that hop | In a hole the reply may be from a later TTL. Now the hop that answered is weighed | 200009 |
+| Proof lasts 16 s | A starved panel had none left when the round closed. It now lasts while paths keep returning | 61135 |
+| The panel's traces are for verifying | A prober that was full of samples never began one. While paths return they now rank with samples | 61099 |
+
+Three changes are to *when* a round ends. None was measured alone.
+
+- A check that agrees with a stored route on which no open event has a part is no vote. Paths that had gone home unseen were most of the votes against, on seed 200015.
+- Once most paths have been back for 4 s, one that a check finds away is traced.
+- A path that passes the mended hops is back, though another fault stops it further on. A loop shows nothing: it can have every hop of a passage.
+
 ## Measured
+
+| 40 runs from 200000, on which the causes were found | `d2581d1a` | First form | Passages, before their last two fixes |
+|---|---|---|---|
+| `false_undone` | 0 | 1 | 1 |
+| `false_unseen` | 5 | 4 | 3 |
+| `late_closings` | 1 | 3 | 1 |
+| Undo seen within 20 s, of 160 | 86 | 84 | 88 |
+
+## The first form, measured on `0fb47e62`
 
 Paired seeds, none of them used for tuning. The drawn runs are the first 35 from 91001 that have 30 vantage points and 30,000 destinations.
 
@@ -41,7 +62,6 @@ The wrong route, on seed 200113, was traced 0.56 s into a router's repair, and s
 
 ## What is left
 
-- The two wrong marks that were looked at are second events of one cause. Probably all their lost hops are the first event's too, which needs better grouping.
-- Earlier builds had a false undo in up to 4 runs of 100, for the first seconds of a slow reroute or a second event of one cause. 75 runs are too few to say that those are gone, and no seed is known that shows one now.
-- The rule is by event. With one for each site, an event could say which of its sites were mended.
+- Nearly all the wrong marks that were read are second events of one cause, on a way that paths took only while routers converged. No path comes back there, so no rule on replies can clear them. That takes better grouping.
+- An event for the loops of a slow reroute's first seconds still ends while the reroute lasts, as in `bad-day.yaml` with seed 62001.
 - When a round ends still goes by the votes of six kinds of look, in `undo/looks.go` and `undo/home.go`.

@@ -21,7 +21,13 @@ In `bad-day.yaml` at full size, 6% of the core link's million paths were current
 
 In `eval`, by reading every sixteenth path's standing each 5 s. There is no score for it yet.
 
-MEASURED
+| Share that is current or presumed back, by seconds from the repair | 10 | 15 | 20 | 25 | 60 |
+|---|---|---|---|---|---|
+| A link of 200,000 paths, 32 vantage points of full size, seed 5 | 0.001 | 0.9997 | 0.9996 | 0.9996 | 0.9996 |
+| The link of `bad-day.yaml` at full size, seed 62001, by the first rule below | 0.003 | 0.004 | 0.79 | 0.9895 | 0.989 |
+| The same, current alone | 0.003 | 0.004 | 0.005 | 0.006 | 0.06 |
+
+That run's 6,375 checks missed 22 paths. Its depeering had 70% at 57 s, since it closed after 24 s and other events were still open on many of its paths.
 
 **A wrong first rule.** A path was presumed only if every suspicion on it dated from a round that had it. But any incident's undo suspects all detours, so a second event's end took the presumption from the first one's traced paths: 0.8% of the link's, which held it at 98.9%, and 7% of the depeering's.
 
