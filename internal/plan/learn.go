@@ -30,12 +30,16 @@ func (p *Planner) Learn(now route.Time, events []*event.Event) {
 			p.merge(now, e, events)
 		}
 	}
+	// Likewise it must have the paths that a split gives it before the other closes.
+	for _, e := range events {
+		if d := p.find(e.ID); d != nil {
+			d.update(e)
+		}
+	}
 	for _, e := range events {
 		switch d := p.find(e.ID); {
-		case d != nil && e.Status.Live():
-			d.update(e)
+		case e.Status.Live():
 		case d != nil:
-			d.update(e)
 			p.end(now, d, e.Status)
 		case e.Status == event.Undone || e.Status == event.Settled:
 			p.catchUp(now, e)

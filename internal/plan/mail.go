@@ -79,7 +79,7 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 			r.Tallies, m.tallied[e.ID] = append(r.Tallies, e.tally(now)), true
 		}
 	}
-	r.Third = p.term.State.Follows(roster.ThirdVersion)
+	r.Origins, r.Third = p.term.Atlas.Origins(), p.term.State.Follows(roster.ThirdVersion)
 	if r.Upgraded = p.term.State.Follows(roster.SecondVersion); !r.Upgraded {
 		r.KeepToFirstVersion()
 	}

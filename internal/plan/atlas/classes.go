@@ -142,6 +142,9 @@ func (a *Atlas) Class(d routeset.Dest) Class {
 // Dests returns an origin's destinations in order. The result is read-only.
 func (a *Atlas) Dests(o Origin) []routeset.Dest { return a.dests[o] }
 
+// Origins counts them all.
+func (a *Atlas) Origins() int { return len(a.dests) }
+
 // Upstreams returns the ASes from which stored routes descend to a class, in any shard, and its origin.
 func (a *Atlas) Upstreams(c Class) []alike.Upstream {
 	var above []alike.Upstream

@@ -44,7 +44,6 @@ type Traffic map[Mark]int
 // onTheWay reports whether a cause's paths have left a hop or border only because it lay on their way to the cause, or on from it.
 // Most of the paths that cross it have then stayed. Events that have nothing to do with each other share such places.
 func (t Traffic) onTheWay(m Mark, explains map[Mark]float64) bool {
-	const slight, fair = 0.03, 0.15
 	if t[m] == 0 {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/belief"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -29,6 +30,17 @@ type Place struct {
 	local   localNet
 	// before and after are the hops on either side of its own, in its changes' old routes.
 	before, after []route.Addr
+	// turns counts the changes that left or joined a border of each AS.
+	turns map[route.ASN]int
+	// reached counts the changes of routes that had got to their destination, and vanished those that now fall silent in the AS lostIn.
+	reached, vanished int
+	lostIn            route.ASN
+	// shared is the part of its paths that a larger place of its cause has too.
+	shared float64
+	// Sampled counts the fair samples since it became a site.
+	Sampled belief.Count
+	// Origins are those to which it is known to have moved paths.
+	Origins Origins
 	// Traces are its first few changes and its latest, of Traced in all.
 	Traces []Change
 	Traced int
@@ -41,7 +53,7 @@ const mostChanges = 60
 
 // NewPlace returns a place with no changes yet.
 func NewPlace(s Site, novel ...Mark) *Place {
-	p := &Place{Site: s, marks: map[Mark]int{}, novel: map[Mark]bool{}, resumed: len(s.Keys) > 0}
+	p := &Place{Site: s, marks: map[Mark]int{}, novel: map[Mark]bool{}, turns: map[route.ASN]int{}, Origins: Origins{}, resumed: len(s.Keys) > 0}
 	for _, m := range novel {
 		p.novel[m] = true
 	}
@@ -51,11 +63,12 @@ func NewPlace(s Site, novel ...Mark) *Place {
 // Add takes in a change of one of its paths, and reports whether it was still wanted.
 func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 	// The first show where routes broke, and the latest where they have settled.
-	const first, most = 6, 24
-	if len(p.Traces) == most {
+	const first, kept = 6, 24
+	if len(p.Traces) == kept {
 		p.Traces = slices.Delete(p.Traces, first, first+1)
 	}
 	p.Traces, p.Traced = append(p.Traces, *c), p.Traced+1
+	p.Origins[atlas.OriginOf(c.Dest, asOf(c.Dest))] = true
 	// A loop is routers disagreeing for a moment, and says little of where paths will end up.
 	if p.changes >= mostChanges && c.At.Sub(p.Seen) > longest || p.changes > 0 && c.New.Stop == route.Loop {
 		return false
@@ -73,14 +86,24 @@ func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 	if b, ok := c.Barrier(); ok {
 		p.barriers = with(p.barriers, b)
 	}
+	if c.Old.Stop == route.Reached {
+		if p.reached++; c.New.Stop == route.Dark {
+			p.vanished, p.lostIn = p.vanished+1, asOf(c.New.Last())
+		}
+	}
 	marks := c.Marks(asOf)
 	if !c.New.Stop.Broken() && !slices.ContainsFunc(marks, Mark.IsBorder) {
 		p.kept++
 	}
+	var ases []route.ASN
 	for _, m := range marks {
 		if p.marks[m]++; p.marks[m] == 1 {
 			p.order = append(p.order, m)
 		}
+		ases = with(with(ases, m.Border[0]), m.Border[1])
+	}
+	for _, as := range ases {
+		p.turns[as]++
 	}
 	for _, b := range bordersAt(c.Old, p.Cell.Hop, c.Dest, asOf) {
 		p.borders = with(p.borders, b)
@@ -99,6 +122,9 @@ func (p *Place) fade() {
 	p.changes, p.breaks, p.kept = p.changes/2, p.breaks/2, p.kept/2
 	for m, n := range p.marks {
 		p.marks[m] = (n + 1) / 2 // one that it has had is still known
+	}
+	for as, n := range p.turns {
+		p.turns[as] = n / 2
 	}
 }
 
@@ -119,7 +145,9 @@ func withPublic(hops []route.Addr, hop route.Addr) []route.Addr {
 func (p *Place) share(m Mark) float64 { return float64(p.marks[m]) / float64(max(p.changes, 1)) }
 
 // has reports whether most of its changes have a mark.
-func (p *Place) has(m Mark) bool { return p.share(m) > 0.6 }
+func (p *Place) has(m Mark) bool { return p.share(m) > most }
+
+const most = 0.6
 
 // Cut reports whether most of its paths no longer get through.
 func (p *Place) Cut() bool { return 2*p.breaks > p.changes }
@@ -196,6 +224,15 @@ func (p *Place) darkBeside(o *Place, began time.Duration) bool {
 	near := oneAS || p.borderOf(o.as) || o.borderOf(p.as)
 	return p.Dark && o.Dark && (began <= atOnce || seen <= searching && (oneOrigin || near) || p.Cell.Past && o.Cell.Past && oneAS)
 }
+
+// vanishesWith reports whether the packets of two places are dropped in one AS, though not just after their hops.
+// Behind a tunnel, the last router to answer is one that their routes had never shown.
+func (p *Place) vanishesWith(o *Place) bool {
+	return !(p.Dark && o.Dark) && p.drops() && o.drops() && p.lostIn != 0 && p.lostIn == o.lostIn
+}
+
+// drops reports whether its packets vanish. They then lose every later link, whatever the cause.
+func (p *Place) drops() bool { return p.Dark || float64(p.vanished) > common*float64(p.reached) }
 
 // failedBeside reports whether two links of one AS have lost all their paths, and neither has answered since the first did.
 func (p *Place) failedBeside(o *Place) bool {

@@ -93,6 +93,8 @@ type Site struct {
 	Scattered bool `cbor:"13,keyasint,omitempty"`
 	// Rivals are the other hops that had answered, and that its roll call found emptied. Any of them may be the one that has failed.
 	Rivals []route.Addr `cbor:"14,keyasint,omitempty"`
+	// From is the event that had it before a split.
+	From event.ID `cbor:"30,keyasint,omitempty"`
 	// Keys are the marks that best explain its changes. They are replaced, never modified.
 	Keys []Key `cbor:"11,keyasint,omitempty"`
 }

@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
@@ -156,7 +157,7 @@ func (a *Account) absorb(from *Account) {
 // unlisted returns the paths that have crossed the event's leads, and that the account does not answer for.
 func (a *Account) unlisted() *roaring.Bitmap {
 	paths := roaring.New()
-	for _, lead := range a.e.Leads {
+	for _, lead := range event.Kept(a.e.Leads) {
 		if lead.Only == "" || lead.Only == a.v.Name {
 			paths.Or(a.v.CrossedSince(a.e.Began, lead.Hop))
 		}

@@ -29,9 +29,9 @@ func (e *Report) Publish(now route.Time, last bool) {
 		u.Leads = len(e.Leads)
 	}
 	if last {
-		u.Crossed = e.Leads
+		u.Crossed = event.Kept(e.Leads)
 	} else if u.Leads > followed {
-		u.Followed = e.Leads[followed:]
+		u.Followed = event.Kept(e.Leads[followed:])
 	}
 	u.Missing = int(missing+e.seeker.Unfound()+e.unroutedMissing()+0.5) + e.Withheld()
 	if e.seeker.Audit() != e.written.audit {
@@ -47,17 +47,21 @@ func (e *Report) Publish(now route.Time, last bool) {
 	if e.learner != nil && proofs && slices.ContainsFunc(e.accounts, func(a *Account) bool { return !a.reported.IsEmpty() }) {
 		u.Detours = e.learner.Drain()
 	}
-	for _, q := range e.Sites()[min(e.written.sites, len(e.Sites())):] {
+	addSites(&u, e.Sites()[min(e.written.sites, len(e.Sites())):])
+	drifted := 20*max(u.Missing-e.written.missing, e.written.missing-u.Missing) > e.written.missing && proofs
+	if len(u.Moves)+len(u.Detours)+len(u.Left)+len(u.Holes)+len(u.Crossed) > 0 || u.Leads > e.written.leads || drifted || u.Audit != nil {
+		e.written = written{now, u.Leads, len(e.Sites()), u.Missing, e.seeker.Audit()}
+		e.p.Decisions.Events = append(e.p.Decisions.Events, u)
+	}
+}
+
+func addSites(u *shard.EventUpdate, sites []*scene.Site) {
+	for _, q := range sites {
 		if q.Cell.Past {
 			u.Holes = append(u.Holes, q.Cell.Hop)
 		} else {
 			u.Left = append(u.Left, q.Cell.Hop)
 		}
-	}
-	drifted := 20*max(u.Missing-e.written.missing, e.written.missing-u.Missing) > e.written.missing && proofs
-	if len(u.Moves)+len(u.Detours)+len(u.Left)+len(u.Holes)+len(u.Crossed) > 0 || u.Leads > e.written.leads || drifted || u.Audit != nil {
-		e.written = written{now, u.Leads, len(e.Sites()), u.Missing, e.seeker.Audit()}
-		e.p.Decisions.Events = append(e.p.Decisions.Events, u)
 	}
 }
 

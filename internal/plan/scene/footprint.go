@@ -71,7 +71,7 @@ func (e *Footprint) Update(latest *event.Event) (named []*Site) {
 	for _, s := range cause.SitesOf(latest) {
 		q := e.p.byID[s.ID]
 		if q == nil {
-			q = e.addSite(s)
+			q = e.holder(s).addSite(s)
 		}
 		q.Site, named = s, append(named, q)
 		e.wide = e.wide || s.Cell.Wide()

@@ -93,7 +93,7 @@ func (e *Set) UpdateSites(named []*scene.Site) {
 	for _, s := range named {
 		q := e.p.inquiries[s.ID]
 		if q == nil {
-			q = e.newInquiry(s)
+			q = e.p.sets[s.Footprint()].newInquiry(s)
 		} else if s.Restarted > q.restarted {
 			q.restart(q.model.Converged(s.Restarted))
 		}

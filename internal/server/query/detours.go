@@ -117,7 +117,7 @@ func (a *answer) roundsAt(place *border.Place, at func(*api.Cause) bool) (rounds
 		}
 		for _, e := range events {
 			// A cause may be a wrong guess, such as the link that the paths went to.
-			left := slices.ContainsFunc(e.Leads, func(l event.Lead) bool { return touches(l.Hop) })
+			left := slices.ContainsFunc(event.Kept(e.Leads), func(l event.Lead) bool { return touches(l.Hop) })
 			for _, r := range eventMessage(e, origins).GetRounds() {
 				if then := inRound(e, int(r.GetNumber())); then != nil && at(r.GetCause()) {
 					rounds = append(rounds, then)

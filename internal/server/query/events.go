@@ -128,7 +128,7 @@ func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.
 		}
 	}
 	// A lead that was added a moment ago is not yet one that the event accounts for.
-	for _, lead := range e.Leads[:len(e.Leads)-sums[0].Unfollowed] {
+	for _, lead := range event.Kept(e.Leads[:len(e.Leads)-sums[0].Unfollowed]) {
 		if lead.Only == "" {
 			res.Leads = append(res.Leads, lead.Hop.String())
 		}

@@ -260,7 +260,7 @@ var explainOp = pathOp("explain", func(p heldPath, q *pathQuestion) (*api.Explai
 		standing := &api.Standing{EventId: uint64(l.ID), State: api.PathState(state)}
 		view := shard.EventView{Event: e, Ledger: l, Lookup: p.event}
 		err := p.state.EventPaths(view, p.vp, []routeset.Dest{p.dest}, func(path shard.EventPath) {
-			for _, lead := range e.Leads {
+			for _, lead := range event.Kept(e.Leads) {
 				if (lead.Only == "" || lead.Only == q.VP) && path.Old.Route.Crosses(lead.Hop) {
 					standing.Crossed = append(standing.Crossed, lead.Hop.String())
 				}

@@ -50,6 +50,13 @@ type Lead struct {
 	Among int `cbor:"3,keyasint,omitempty"`
 	// Hole says that paths do not leave the hop, but break off after it.
 	Hole bool `cbor:"4,keyasint,omitempty"`
+	// Parted says that a split has given its paths to another event. It keeps its place, since shards count the leads that they have followed.
+	Parted bool `cbor:"5,keyasint,omitempty"`
+}
+
+// Kept returns those of some leads that no split has taken.
+func Kept(leads []Lead) []Lead {
+	return slices.DeleteFunc(slices.Clone(leads), func(l Lead) bool { return l.Parted })
 }
 
 // Mark is a hop that paths stopped or started crossing.

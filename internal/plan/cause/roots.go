@@ -1,0 +1,165 @@
+package cause
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// Part is the places that have one root: the link or border whose loss or gain best explains them.
+type Part struct {
+	Root Mark
+	// Share is that of the root's paths which have moved. All of a new link's have.
+	Share float64
+	Cause
+}
+
+// fair is the share of a hop's or border's paths that a cause there moves. One that merely lies on the way to it loses fewer.
+// A slight share may be the beginning of a fair one.
+const fair, slight = 0.15, 0.03
+
+// Divide covers places with the fewest roots that the traffic bears out, and returns the largest part first.
+// Those whose packets vanish are a part with no root. The rest are side effects, or too few of their paths have been traced.
+func (c Cause) Divide(t Traffic) (parts []Part) {
+	c.weigh()
+	hole, rest := c.Sort((*Place).drops)
+	for part, ok := rest.root(t); ok; part, ok = rest.root(t) {
+		part.Cause, rest = rest.Sort(func(p *Place) bool { return p.has(part.Root) })
+		parts = append(parts, part)
+	}
+	if hole.Settled() {
+		i := slices.IndexFunc(parts, func(p Part) bool { return p.Paths() < hole.Paths() })
+		if i < 0 {
+			i = len(parts)
+		}
+		parts = slices.Insert(parts, i, Part{Cause: hole})
+	}
+	return parts
+}
+
+// root returns the mark with most paths × share, of those that can be a cause: a border, a dead link or a new one.
+func (c Cause) root(t Traffic) (best Part, ok bool) {
+	type tally struct {
+		paths  float64
+		traces int
+		whole  bool
+	}
+	tallies := map[Mark]*tally{}
+	var order []Mark
+	for _, p := range c {
+		for _, m := range p.order {
+			whole := p.novel[m] || m == Mark{Hop: p.Cell.Hop} && p.dead() && p.Held != 0
+			if !p.has(m) || !m.IsBorder() && !whole {
+				continue
+			}
+			if tallies[m] == nil {
+				tallies[m], order = &tally{}, append(order, m)
+			}
+			tallies[m].whole = tallies[m].whole || whole
+		}
+	}
+	for _, p := range c {
+		for _, m := range p.order {
+			if n := tallies[m]; n != nil && p.has(m) {
+				n.paths, n.traces = n.paths+p.share(m)*p.own(), n.traces+p.marks[m]
+			}
+		}
+	}
+	worth, most := map[Mark]float64{}, 0.0
+	var roots []Part
+	for _, m := range order {
+		n, share := tallies[m], 0.0
+		if n.whole {
+			share = 1
+		} else if t[m] > 0 {
+			share = min(n.paths/float64(t[m]), 1)
+		}
+		if share >= fair && n.traces >= varied {
+			roots, worth[m], most = append(roots, Part{Root: m, Share: share}), n.paths*share, max(most, n.paths*share)
+		}
+	}
+	if roots = slices.DeleteFunc(roots, func(p Part) bool { return worth[p.Root] < common*most }); len(roots) == 0 {
+		return best, false
+	}
+	// Of those that fit about as well, a loss explains its detour, and a border stands for all its links.
+	return slices.MaxFunc(roots, func(a, b Part) int {
+		return cmp.Or(cmp.Compare(one(!a.Root.Joined), one(!b.Root.Joined)), cmp.Compare(one(a.Root.IsBorder()), one(b.Root.IsBorder())), cmp.Compare(worth[a.Root], worth[b.Root]))
+	}), true
+}
+
+// decided reports whether a part is a change of policy, and not a fault.
+func (p Part) decided() bool {
+	if p.Root.Joined {
+		return p.Root.IsBorder() && p.share(func(at *Place) float64 { return one(at.dead()) }) < common
+	}
+	inUse := func(at *Place) float64 { return one(at.Cell.Wide() && at.on(p.Root.Border) && !at.dead()) }
+	return p.policy() || p.share(inUse) > 0.2
+}
+
+// ases returns those in which a part's root may lie.
+func (p Part) ases() (ases []route.ASN) {
+	if p.Root.IsBorder() {
+		return p.Root.Border[:]
+	}
+	for _, at := range p.Cause {
+		ases = with(with(ases, at.as), at.lostIn)
+		for _, b := range at.borders {
+			ases = with(with(ases, b[0]), b[1])
+		}
+	}
+	return ases
+}
+
+// Explains reports whether most of a cause's paths have left or joined a part's border, and can have moved with the others.
+func (r Pace) Explains(part Part, c Cause) bool {
+	// A path that was never traced onto the detour shows the border as lost when that detour fails.
+	has := func(p *Place) float64 {
+		return p.share(part.Root) * one(!p.drops() && (part.Root.Joined || !part.leadsTo(p, fair)))
+	}
+	if !part.Root.IsBorder() || c.share(func(p *Place) float64 { return p.share(part.Root) }) <= most || c.share(has) <= most {
+		return false
+	}
+	if c.share(func(p *Place) float64 { return one(p.dead()) }) > most && !part.decided() {
+		return false // two links of one border may fail one after the other
+	}
+	inTime := r.InTime(c, part.Cause, betweenASes) || 3*c.Moved() < part.Moved() && r.InTime(c, part.Cause, inTheDark)
+	return inTime && (part.Share >= common || !c.strange(part.Cause, c.Seen().Sub(part.Seen()).Abs()))
+}
+
+// leadsTo reports whether a cause has moved over a share of some place's paths onto another's hop.
+func (c Cause) leadsTo(p *Place, share float64) bool {
+	return slices.ContainsFunc(c, func(o *Place) bool { return o.share(Mark{Hop: p.Cell.Hop, Joined: true}) > share })
+}
+
+// Strays returns those of some places that a change of policy does not explain, though enough of their paths have been traced.
+func (r Pace) Strays(part Part, c Cause, tracked int) (strays Cause) {
+	if !part.Root.IsBorder() || !part.decided() {
+		return nil
+	}
+	paths, theirs := part.Paths(), sync.OnceValue(part.origins)
+	for _, p := range c {
+		if own := (Cause{p}); p.changes >= varied && p.share(part.Root) < 1-most && !own.cuts() && 400*p.own() > paths && r.Ripple(own, part, theirs(), tracked) == Unrelated {
+			strays = append(strays, p)
+		}
+	}
+	return strays
+}
+
+// Apart reports whether two parts are two happenings, given that no more than some share of one's paths has the other's root.
+// Links of one AS may all be one router's. But a change of policy explains no other root, unless that is its ripple.
+func (r Pace) Apart(a, b Part, overlap float64, tracked int) bool {
+	if a.Moved() < b.Moved() {
+		a, b = b, a
+	}
+	oneAS := slices.ContainsFunc(a.ases(), func(as route.ASN) bool { return as != 0 && slices.Contains(b.ases(), as) })
+	has := func(a, b Part) bool { return a.share(func(p *Place) float64 { return p.share(b.Root) }) > overlap }
+	switch {
+	case (oneAS || a.Cause[0].as == 0 || b.Cause[0].as == 0) && !a.decided() && !b.decided():
+		return false
+	case a.Root == Mark{} || b.Root == Mark{}:
+		return !r.Together(a.Cause, b.Cause)
+	}
+	return !has(a, b) && !has(b, a) && r.Ripple(b.Cause, a, a.origins(), tracked) == Unrelated
+}
