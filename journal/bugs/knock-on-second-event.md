@@ -10,4 +10,4 @@
 
 **Test.** `TestAHopThatLosesSomePathsJustAfterALinkOfItsASFailsIsPartOfThat`.
 
-**Left.** Parts that are found later still. The scenario that first showed the bug has a third hop, of a hundredth of its paths. Its test passed for a while by luck, and is a known issue again.
+**Left.** Parts that are found later still. The scenario that first showed the bug has a third hop, of a hundredth of its paths. Its test, `TestOneLinksFailureIsOneEventOnASmallBudget`, passed for a while by luck, and passes again since [roots](../roots.md).
