@@ -2,6 +2,7 @@ package plan_test
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,4 +103,24 @@ func TestOneListedPathThatMovesOrGoesDarkIsAnEvent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStaleImportThatOutlivesAListedPathsFirstTraceIsNoEvent(t *testing.T) {
+	stale := path{"bos", 40}
+	truth := func(p path) string {
+		if p == stale {
+			return strings.Replace(fork(p), "x1", "x2", 1)
+		}
+		return fork(p)
+	}
+	play(t, setup{layout: truth, imported: fork}, func(w *world) {
+		w.quotas[w.hop("x2")] = &quota{}
+		w.list(10*second, stale.dest)
+		w.run(5 * second)
+		delete(w.quotas, w.hop("x2"))
+		w.run(40 * second)
+		if _, vp, d := w.locate(stale); !vp.Routes.Has(d, 5, w.hop("x2")) || len(w.catalog.Events().All()) > 0 {
+			w.Errorf("it is not just corrected\n%s", w)
+		}
+	})
 }

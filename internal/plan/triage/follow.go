@@ -45,9 +45,7 @@ func (p *Triage) follow(now route.Time, c *looseChange) {
 	}
 	if age >= offerAfter && !c.Stale && !c.claimed && len(c.Zones) > 0 {
 		p.offer(now, c)
-		if p.listed(c) && c.Confirmed && !c.Taken && !c.claimed && !c.Decided && c.Stands() { // the pool may have had no room for it
-			p.Outbox.Sightings = append(p.Outbox.Sightings, p.sighting(c, c.Zones[0]))
-		}
+		p.sightListed(now, c)
 	}
 	switch {
 	case c.Taken || c.Decided || now < c.decideBy && (!c.Stale || c.unsure):

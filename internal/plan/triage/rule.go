@@ -59,10 +59,12 @@ func (p *Triage) Traced(now route.Time, v *scene.Vantage, f *shard.Finding, j sp
 			p.books.StillDetoured(v, f.Dest, f.Result.At)
 		}
 	}
-	looseChange := f.Change
+	looseChange, unheard := f.Change, p.noteHeard(v, f)
 	rule := func(now route.Time) {
 		if looseChange != nil {
-			p.rule(now, newChange(now, v, looseChange), j)
+			c := newChange(now, v, looseChange)
+			c.unheard = unheard
+			p.rule(now, c, j)
 			looseChange = nil
 		}
 	}

@@ -22,8 +22,6 @@ func (p *Triage) sighting(c *looseChange, z route.Zone) pool.Sighting {
 	if !c.New.Stop.Broken() && p.State.Follows(roster.SecondVersion) {
 		s.Left = c.V.LeftHops(c.Stored, z.Joined())
 	}
-	s.Listed = p.listed(c)
-	s.Hinted = s.Hinted || s.Listed
 	for _, e := range p.scene.Live() {
 		if p.resembles(e, c) && (s.Like == 0 || e.Size() > p.scene.Find(s.Like).Size()) {
 			s.Like = e.ID
@@ -40,11 +38,6 @@ func (p *Triage) sighting(c *looseChange, z route.Zone) pool.Sighting {
 		s.Since = p.heldSince(c, z)
 	}
 	return s
-}
-
-// listed reports whether a change is of a path that has an interval, and so is an event by itself. An import may have been stale.
-func (p *Triage) listed(c *looseChange) bool {
-	return !c.Imported && !c.faint && p.Watchlist.Interval(p.Table.Addr(c.Dest)) != 0
 }
 
 // sightCrowds tells the pool again of each hop that many loose changes have left, and that has not answered since.

@@ -15,8 +15,10 @@ import (
 	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/plan/undo"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -58,6 +60,8 @@ type tray struct {
 	// loose holds its recent changes that no event has taken, oldest first.
 	loose []*looseChange
 	gaps  gaps
+	// heard is noteHeard's.
+	heard map[routeset.Dest]probe.TTLSet
 	// sifted is the time until which its rate of sifting is spent.
 	sifted route.Time
 	// reviewed is the last turn at which its outages were looked at again.
@@ -65,7 +69,7 @@ type tray struct {
 }
 
 // AddTray makes room for the vantage point with the next index.
-func (p *Triage) AddTray() { p.trays = append(p.trays, &tray{}) }
+func (p *Triage) AddTray() { p.trays = append(p.trays, &tray{heard: map[routeset.Dest]probe.TTLSet{}}) }
 
 func (p *Triage) at(v *scene.Vantage) *tray { return p.trays[v.Index] }
 
@@ -93,6 +97,10 @@ type looseChange struct {
 	settled event.ID
 	// claimed says that an event has it for want of a better.
 	claimed bool
+	// lasts says that its path is on the watchlist, and has been found on the new route again.
+	lasts bool
+	// unheard is as noteHeard returned it.
+	unheard probe.TTLSet
 	// faint says that it is only a silence of routers, which may have run out of replies.
 	faint bool
 	// due is when it is next looked at, and sight whether it is then to be sent to the pool.
