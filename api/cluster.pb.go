@@ -562,9 +562,11 @@ type VantagePoint struct {
 	Version string   `protobuf:"bytes,50,opt,name=version,proto3" json:"version,omitempty"`
 	Sources []string `protobuf:"bytes,51,rep,name=sources,proto3" json:"sources,omitempty"`
 	// Its prober's own protocol and port, such as "tcp port 443". It is empty as those are.
-	Packets       string `protobuf:"bytes,52,opt,name=packets,proto3" json:"packets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Packets string `protobuf:"bytes,52,opt,name=packets,proto3" json:"packets,omitempty"`
+	// How many probers of its host divide one budget, of which budget is this one's part. Zero if it has its own.
+	BudgetSharedBy uint32 `protobuf:"varint,53,opt,name=budget_shared_by,json=budgetSharedBy,proto3" json:"budget_shared_by,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VantagePoint) Reset() {
@@ -707,6 +709,13 @@ func (x *VantagePoint) GetPackets() string {
 		return x.Packets
 	}
 	return ""
+}
+
+func (x *VantagePoint) GetBudgetSharedBy() uint32 {
+	if x != nil {
+		return x.BudgetSharedBy
+	}
+	return 0
 }
 
 type ListVantagePointsRequest struct {
@@ -1669,7 +1678,7 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x05paths\x18\x06 \x01(\x04R\x05paths\x12\x12\n" +
 	"\x04work\x18\a \x01(\x04R\x04work\x12\x12\n" +
 	"\x04lost\x18\x14 \x01(\bR\x04lost\x12D\n" +
-	"\x10loss_accepted_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x0elossAcceptedAt\"\xcd\x05\n" +
+	"\x10loss_accepted_at\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x0elossAcceptedAt\"\xf7\x05\n" +
 	"\fVantagePoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
@@ -1687,7 +1696,8 @@ const file_changewatch_v1_cluster_proto_rawDesc = "" +
 	"\x11probes_by_purpose\x18\r \x03(\v21.changewatch.v1.VantagePoint.ProbesByPurposeEntryR\x0fprobesByPurpose\x12\x18\n" +
 	"\aversion\x182 \x01(\tR\aversion\x12\x18\n" +
 	"\asources\x183 \x03(\tR\asources\x12\x18\n" +
-	"\apackets\x184 \x01(\tR\apackets\x1a9\n" +
+	"\apackets\x184 \x01(\tR\apackets\x12(\n" +
+	"\x10budget_shared_by\x185 \x01(\rR\x0ebudgetSharedBy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +

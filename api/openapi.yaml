@@ -4263,6 +4263,10 @@ components:
           type: string
           title: packets
           description: Its prober's own protocol and port, such as "tcp port 443". It is empty as those are.
+        budget_shared_by:
+          type: integer
+          title: budget_shared_by
+          description: How many probers of its host divide one budget, of which budget is this one's part. Zero if it has its own.
       title: VantagePoint
       additionalProperties: false
     changewatch.v1.VantagePoint.LabelsEntry:

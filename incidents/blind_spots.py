@@ -159,7 +159,35 @@ def return_path() -> Checks:
     yield not report["watched"].get("gaps"), "the sites are called cut off, though a customer answers"
 
 
+def uplinks() -> Checks:
+    """ams has a second uplink, and a second prober on that which shares its budget. Then the first uplink fails."""
+    def prepare() -> None:
+        network.ip("ams", "link add to-pe2 type veth peer name to-ams netns pe2", "addr add 198.18.4.2/30 dev to-pe2", "link set to-pe2 up")
+        network.ip("pe2", "addr add 198.18.4.1/30 dev to-ams", "link set to-ams up")
+        network.ip("ams", "route add default via 198.18.4.1 metric 200")
+        network.on("ams", "sysctl", "-qw", "net.ipv4.conf.all.ignore_routes_with_linkdown=1")
+        network.vtysh("pe2", "configure terminal", "interface to-ams", "ip ospf area 0")
+
+    def budgets() -> list[tuple[int, int]]:
+        return [(vp["budget"], vp["budget_shared_by"]) for vp in cluster.ask("vantage-points")["vantage_points"] if vp["name"].startswith("ams")]
+
+    provider.start("--share-budget={host}.budget", prepare=prepare)
+    began = time.monotonic()
+    network.on("ams", "nft", "table ip sent { chain c { type filter hook postrouting priority 0; ip daddr 198.19.0.0/16 counter; }; }")
+    second = provider.start_prober("ams", "ams-b", "--interface=to-pe2", "--share-budget={host}.budget")
+    provider.await_routes(4 * len(network.NETS))
+    packets = int(network.on("ams", "nft", "list table ip sent").partition("packets")[2].split()[0])
+    rate = packets / (time.monotonic() - began)
+    yield rate <= cluster.BUDGET and budgets() == [(50, 2)] * 2, f"they do not share one budget: {rate:.0f} a second, and {budgets()}"
+    network.ip("pe1", "link set to-ams down")
+    moved = {("ams", network.target(n)) for n in network.NETS}
+    yield until(lambda: [cluster.reported(r) for r in cluster.rounds()] == [moved], DUE), "the failover is not one event of that prober's paths"
+    yield until(lambda: cluster.events()[0]["effect"]["harm"] == "HARM_REROUTED", DUE) and not provider.alerts("cut-off"), "it is taken for an outage"
+    second.kill()
+    yield until(lambda: budgets()[0] == (cluster.BUDGET, 1), 10), "the prober that is left does not get the whole budget"
+
+
 CASES: dict[str, Callable[[], Checks]] = {
     "ping-filter": ping_filter, "one-prefix": one_prefix, "priority": priority, "tcp-filter": tcp_filter, "ecmp": ecmp,
-    "return-path": return_path,
+    "return-path": return_path, "uplinks": uplinks,
 }

@@ -1,4 +1,5 @@
 """The provider as its engineers would set it up: with customers, neighbours, and a rule for each customer that matters."""
+import subprocess
 import time
 from typing import Callable
 
@@ -30,9 +31,9 @@ def customer(net: int) -> str:
     return "bank" if network.target(net) == BANK else "acme" if network.target(net) in ACME else f"c{net}"
 
 
-def start_prober(host: str, name: str, *flags: str) -> None:
-    spawn(name, "ip", "netns", "exec", host, "changewatch", "prober", "--name", name, "--data", name, "--raw",
-          "--join-token-file", "join.token", *flags)
+def start_prober(host: str, name: str, *flags: str) -> subprocess.Popen[bytes]:
+    return spawn(name, "ip", "netns", "exec", host, "changewatch", "prober", "--name", name, "--data", name, "--raw",
+                 "--join-token-file", "join.token", *(flag.format(host=host) for flag in flags))
 
 
 def start(*flags: str, prepare: Callable[[], None] = lambda: None) -> None:

@@ -50,6 +50,19 @@ The current address stays while it has a quarter of the winner's share, or a mul
 
 On FRR the failover was then one event of 220 paths, paged after 16 s, and undone 24 s after the repair (one run).
 
+## One budget for a host
+
+A prober for each uplink doubled the host's packets.
+
+| Option | Verdict |
+|---|---|
+| Give each half, with `--budget` | It works, but a change of the cluster's budget passes it by, and a third prober breaks it |
+| Name the host in the catalog, and have the leader divide | Their shards differ, so neither leader knows whether the other prober runs. A restore could forget it, and double the packets |
+| One sliding window in shared memory | A busy one could use what the other leaves, but each planner would be promised a budget that it may not get |
+| **Each locks a byte of one file, and divides by the locks that it finds** | Chosen. The kernel ends a lock with its process. The part is reported as the prober's own cap, so servers of 0.4.0 plan with it too |
+
+A newcomer waits 1.5 s, and so does a survivor, since the other's last second still counts. A budget under the number of probers is exceeded, as each keeps one probe a second.
+
 ## The time within which every path is checked
 
 Behind a multipath route with a dead gateway, packets that wait in the host take up to three quarters of the budget, and `status` went on giving the bound for all of it.

@@ -16,6 +16,7 @@ import (
 	"changewatch.dev/changewatch/internal/prober"
 	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/prober/share"
 	"changewatch.dev/changewatch/internal/prober/spool"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server"
@@ -40,11 +41,12 @@ type proberCmd struct {
 	Source    []string `group:"Network" placeholder:"ADDRESS" help:"Source addresses, one of each IP version at most. With --raw the default is those that the host uses at the time."`
 	Interface string   `xor:"interface" group:"Network" placeholder:"NAME" help:"Send and listen on this interface only."`
 
-	Protocol  packet.Protocol `group:"Probes" default:"icmp" help:"icmp, udp or tcp."`
-	Port      uint16          `group:"Probes" help:"The destination port, in place of 33435 for UDP and 443 for TCP."`
-	FlowLabel uint32          `group:"Probes" help:"The IPv6 flow label."`
-	Budget    int             `group:"Probes" help:"The most probes a second, whatever the cluster allows."`
-	GapLimit  int             `group:"Probes" default:"5" help:"Silent hops in a row that end a trace."`
+	Protocol    packet.Protocol `group:"Probes" default:"icmp" help:"icmp, udp or tcp."`
+	Port        uint16          `group:"Probes" help:"The destination port, in place of 33435 for UDP and 443 for TCP."`
+	FlowLabel   uint32          `group:"Probes" help:"The IPv6 flow label."`
+	Budget      int             `group:"Probes" help:"The most probes a second, whatever the cluster allows."`
+	ShareBudget string          `group:"Probes" type:"path" placeholder:"FILE" help:"Divide the budget evenly among the running probers of this host that name this file, as for one on each uplink."`
+	GapLimit    int             `group:"Probes" default:"5" help:"Silent hops in a row that end a trace."`
 
 	AuditLog string `placeholder:"FILE" help:"Append every order started and every result acknowledged to this file, as CBOR."`
 	logFlags
@@ -85,6 +87,14 @@ func (c *proberCmd) Run(ctx context.Context) error {
 	o := prober.Options{
 		VP: route.VP(c.Name), Limit: c.Budget, GapLimit: c.GapLimit, Dir: c.Data, SpoolLimit: spool.DefaultLimit, Source: source,
 		Log: c.log().With("vp", c.Name),
+	}
+	if c.ShareBudget != "" {
+		member, err := share.Join(c.ShareBudget)
+		if err != nil {
+			return fmt.Errorf("--share-budget: %w", err)
+		}
+		defer member.Close()
+		o.Sharers = member.Count
 	}
 	if c.Raw {
 		o.Conn, err = packet.OpenRaw(&o.Source, c.Interface)

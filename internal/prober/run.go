@@ -28,6 +28,8 @@ type Options struct {
 	SpoolLimit      int64
 	Source          packet.Source
 	Conn            packet.Conn
+	// Sharers, if set, counts the probers that share the budget.
+	Sharers func() int
 	// Sync makes one attempt to reach the shard's leader, and gives up by itself.
 	Sync func(context.Context, *probe.SyncRequest) (*probe.SyncReply, error)
 	// Audit, if set, gets an AuditRecord after each sync.
@@ -46,6 +48,8 @@ type process struct {
 	buf        []byte
 	// drained is when the sockets were last found empty, and checked when the source addresses were looked for.
 	drained, checked lease.Mono
+	// counted is when the sharers of the budget were.
+	counted lease.Mono
 
 	calling  bool
 	outcomes chan outcome
@@ -108,6 +112,7 @@ func (p *process) loop(ctx context.Context) {
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		p.checkSources()
+		p.countSharers()
 		p.receive()
 		p.send()
 		if p.calling {
@@ -143,6 +148,13 @@ func (p *process) checkSources() {
 		if source.Answers() {
 			p.core.SetSourceFault(p.checked, source, p.Conn.Holds(source))
 		}
+	}
+}
+
+func (p *process) countSharers() {
+	if p.Sharers != nil && (p.counted == 0 || p.now()-p.counted >= handover/5) {
+		p.counted = p.now()
+		p.core.SetSharers(p.counted, p.Sharers())
 	}
 }
 

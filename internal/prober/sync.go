@@ -70,7 +70,7 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	req.Batches, req.More = slices.Clone(o.unacked[:n]), n < len(o.unacked)
 	req.Backlog, req.Problem, req.Sent = c.backlog, c.problem, c.spent
 	req.About.V4, req.About.V6, req.Withheld = c.cfg.Source.V4, c.cfg.Source.V6, c.budget.withheld(c.holder.Budget())
-	req.About.Packets = c.packets
+	req.About.Packets, req.About.Sharers = c.packets, c.sharers.count
 	req.Warning, req.Blind = c.sight.verdict(now)
 	req.Severed = c.sight.severed()
 	req.CutOff, req.Idle = c.sight.isolated(), c.idle(now)

@@ -303,7 +303,7 @@ func (s *Server) vantagePoints(v *survey) (vps []*api.VantagePoint) {
 				Version: fmt.Sprintf("%.80s", prober.About.Release), Sources: sourcesOf(prober.About), Packets: fmt.Sprintf("%.80s", prober.About.Packets),
 				Online: vp.Online, HeardAt: wire.Stamp(vp.Heard), ResultAt: wire.Stamp(vp.LastResult),
 				Paths: uint32(vp.Paths), UnroutedPaths: uint32(vp.Unrouted - vp.Barred), Problem: v.problem(vp, prober),
-				Probes: prober.Sent.Total(), ProbesByPurpose: prober.Sent.ByName(),
+				Probes: prober.Sent.Total(), ProbesByPurpose: prober.Sent.ByName(), BudgetSharedBy: uint32(max(prober.About.Sharers, 0)),
 			})
 		}
 	}

@@ -123,7 +123,7 @@ func VantagePoints(w io.Writer, list *api.ListVantagePointsResponse) {
 	for _, vp := range list.GetVantagePoints() {
 		state := either(vp.GetOnline(), "online", "offline") + either(vp.GetPaused(), ", paused", "")
 		t.row(vp.GetName(), state, ago(vp.GetHeardAt(), list.GetAsOf()), ago(vp.GetResultAt(), list.GetAsOf()),
-			vp.GetBudget(), Number(vp.GetPaths()), vp.GetShard(), dash(vp.GetVersion()), dash(strings.Join(vp.GetSources(), " ")), dash(vp.GetPackets()), labels(vp.GetLabels()), vp.GetProblem())
+			fmt.Sprint(vp.GetBudget(), either(vp.GetBudgetSharedBy() > 1, fmt.Sprintf(" (1 of %d parts)", vp.GetBudgetSharedBy()), "")), Number(vp.GetPaths()), vp.GetShard(), dash(vp.GetVersion()), dash(strings.Join(vp.GetSources(), " ")), dash(vp.GetPackets()), labels(vp.GetLabels()), vp.GetProblem())
 	}
 	t.Flush()
 	footer(w, list.GetAsOf())

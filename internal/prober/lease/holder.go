@@ -18,6 +18,8 @@ type Holder struct {
 	vp      route.VP
 	process probe.Process
 	limit   int
+	// parts is how many probers divide the budget, or zero.
+	parts int
 
 	call     uint64
 	asked    Mono
@@ -48,7 +50,7 @@ func (h *Holder) Request(now Mono) probe.SyncRequest {
 	h.asked, h.awaiting = now, true
 	return probe.SyncRequest{
 		Version: probe.Version, VP: h.vp, Process: h.process, Call: h.call,
-		Epoch: h.epoch, Term: h.term, PolicyVersion: h.policy.Version, Limit: h.limit, Now: h.Now(now), Brief: true, Lapsed: !h.Held(now),
+		Epoch: h.epoch, Term: h.term, PolicyVersion: h.policy.Version, Limit: h.ownLimit(), Now: h.Now(now), Brief: true, Lapsed: !h.Held(now),
 	}
 }
 
@@ -127,4 +129,14 @@ func (h *Holder) Epoch() probe.Epoch { return h.epoch }
 func (h *Holder) Policy() probe.Policy { return h.policy }
 
 // Budget returns the probes a second in force.
-func (h *Holder) Budget() int { return h.policy.Allowance(h.limit) }
+func (h *Holder) Budget() int { return h.policy.Allowance(h.ownLimit()) }
+
+// Divide leaves it one of so many equal parts of the budget. The leader takes that for the prober's own cap.
+func (h *Holder) Divide(parts int) { h.parts = parts }
+
+func (h *Holder) ownLimit() int {
+	if h.parts <= 1 {
+		return h.limit
+	}
+	return max(h.policy.Allowance(h.limit)/h.parts, 1)
+}

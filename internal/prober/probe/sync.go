@@ -124,6 +124,8 @@ type About struct {
 	V6      route.Addr `cbor:"3,keyasint"`
 	// Packets names its own protocol and port. A prober of release 0.4.0 does not.
 	Packets string `cbor:"4,keyasint,omitempty"`
+	// Sharers is how many probers of its host divide a budget, or zero if it has its own.
+	Sharers int `cbor:"5,keyasint,omitempty"`
 }
 
 // Measuring reports whether the prober would notice a change. If not, its call is no sign that its routes are current.

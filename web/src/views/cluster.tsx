@@ -173,7 +173,11 @@ export function VantagePointTable({ rows, asOf }: { rows: VantagePoint[]; asOf?:
         { head: "Source", cell: (vp) => vp.sources.join(" ") || "–", class: "wrap" },
         { head: "Shard", cell: (vp) => vp.shard, class: "num" },
         { head: "Paths", cell: (vp) => number(vp.paths), class: "num" },
-        { head: "Budget", cell: (vp) => `${number(vp.budget)}/s`, class: "num" },
+        {
+          head: "Budget",
+          cell: (vp) => `${number(vp.budget)}/s${vp.budgetSharedBy > 1 ? ` (1 of ${vp.budgetSharedBy} parts)` : ""}`,
+          class: "num",
+        },
         { head: "Packets sent", cell: (vp) => number(vp.probes), class: "num" },
         { head: "Heard", cell: (vp) => ago(vp.heardAt, asOf) },
         { head: "Last result", cell: (vp) => ago(vp.resultAt, asOf) },
