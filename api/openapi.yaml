@@ -4684,6 +4684,50 @@ paths:
             application/x-ndjson:
               schema:
                 type: string
+  /paths:
+    get:
+      operationId: Changewatch_Paths
+      summary: StreamPaths as JSON lines. The query names any fields of a changewatch.v1.ListPathsRequest.
+      parameters:
+        - name: event_id
+          in: query
+          schema:
+            type: integer
+        - name: routes
+          in: query
+          schema:
+            type: boolean
+        - name: page_token
+          in: query
+          schema:
+            type: string
+      responses:
+        "200":
+          description: Each line is a changewatch.v1.ListPathsResponse. The last has an empty next_page_token, or holds only an error.
+          content:
+            application/x-ndjson:
+              schema:
+                type: string
+  /membership:
+    get:
+      operationId: Changewatch_Membership
+      summary: FollowMembership as JSON lines. The query names any fields of a changewatch.v1.MembershipRequest.
+      parameters:
+        - name: event_id
+          in: query
+          schema:
+            type: integer
+        - name: cursor
+          in: query
+          schema:
+            type: string
+      responses:
+        "200":
+          description: Each line is a changewatch.v1.MembershipUpdate. The last may hold only an error.
+          content:
+            application/x-ndjson:
+              schema:
+                type: string
   /changewatch.v1.Access/CreateToken:
     post:
       tags:

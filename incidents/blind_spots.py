@@ -1,11 +1,15 @@
 """Faults that a customer feels, and that pings along each path's one flow can miss or mistake. README.md lists them."""
 import json
+import subprocess
 import time
+from pathlib import Path
 from typing import Callable, Iterator
+from urllib.parse import urlencode
 
 import cluster
 import network
 import provider
+from faults import Drain
 from provider import ACME, BANK, cut_off, drop, firing, mend, paths_to
 from sandbox import need, sh, until
 
@@ -182,12 +186,45 @@ def uplinks() -> Checks:
     network.ip("pe1", "link set to-ams down")
     moved = {("ams", network.target(n)) for n in network.NETS}
     yield until(lambda: [cluster.reported(r) for r in cluster.rounds()] == [moved], DUE), "the failover is not one event of that prober's paths"
-    yield until(lambda: cluster.events()[0]["effect"]["harm"] == "HARM_REROUTED", DUE) and not provider.alerts("cut-off"), "it is taken for an outage"
+    rerouted = until(lambda: [e["effect"]["harm"] for e in cluster.events()] == ["HARM_REROUTED"], DUE)
+    yield rerouted and not provider.alerts("cut-off"), "it is taken for an outage"
     second.kill()
     yield until(lambda: budgets()[0] == (cluster.BUDGET, 1), 10), "the prober that is left does not get the whole budget"
 
 
+def _curl(port: int, path: str, **query: str) -> Iterator[cluster.Json]:
+    """Yields the whole lines of a stream, until it ends, fails or has lasted too long."""
+    token, url = Path("secrets/admin.token").read_text().strip(), f"https://{network.SERVER}:{port}/{path}?{urlencode(query)}"
+    curl = subprocess.Popen(["curl", "-sN", "-m", str(3 * DUE), "--cacert", "secrets/ca.pem", "-H", f"Authorization: Bearer {token}", url], stdout=subprocess.PIPE)
+    return (json.loads(line) for line in curl.stdout or () if line.endswith(b"\n"))
+
+
+def streams() -> Checks:
+    """curl follows an event and lists all paths at one of three servers, which is killed. The event ends before curl goes on at another."""
+    def first(lines: Iterator[cluster.Json], status: str) -> cluster.Json:
+        return next((line for line in lines if any(e["status"] == f"EVENT_STATUS_{status}" for e in line.get("events", []))), {})
+
+    provider.start(servers=3)
+    _import_many()
+    followers, fault = {path: _curl(7400, path) for path in ("events", "membership")}, Drain("pe2", ["p1"], at=set())
+    fault.begin()
+    cursors = {path: first(lines, "OPEN").get("cursor", "") for path, lines in followers.items()}
+    yield all(cursors.values()), "curl does not see the event"
+    listing = _curl(7400, "paths", routes="true", page_size="500")
+    pages = [next(listing)]
+    cluster.kill_server()
+    pages += listing
+    need(pages[-1]["next_page_token"], "the listing was whole before the kill")
+    fault.mend()
+    need(until(lambda: not cluster.events("--status", "open")), "the event did not end")
+    pages += _curl(7401, "paths", routes="true", page_size="500", page_token=pages[-1]["next_page_token"])
+    listed = [(path["vantage_point"], path["destination"]) for page in pages for path in page["paths"]]
+    yield not pages[-1]["next_page_token"] and sorted(listed) == sorted(cluster.paths()), "the two parts do not have each path once"
+    for path, cursor in cursors.items():
+        yield first(_curl(7402, path, cursor=cursor), "UNDONE"), f"/{path} misses the event's end"
+
+
 CASES: dict[str, Callable[[], Checks]] = {
     "ping-filter": ping_filter, "one-prefix": one_prefix, "priority": priority, "tcp-filter": tcp_filter, "ecmp": ecmp,
-    "return-path": return_path, "uplinks": uplinks,
+    "return-path": return_path, "uplinks": uplinks, "streams": streams,
 }

@@ -37,16 +37,26 @@ def _run_server() -> None:
     need(until(lambda: run("changewatch", "status").returncode == 0), "the server did not start")
 
 
-def crash_server() -> None:
+def kill_server() -> None:
     with _servers.pop() as server:
         server.kill()
+
+
+def crash_server() -> None:
+    kill_server()
     _run_server()
 
 
-def start_server(alerts: str = "") -> None:
+def start_server(alerts: str = "", others: int = 0) -> None:
+    """The others listen on the next ports, and have no feeds."""
     sh("changewatch", "init", "secrets")
-    Path("server.yaml").write_text(CONFIG + alerts)
-    os.environ.update(CHANGEWATCH_SERVERS=f"{SERVER}:7400", CHANGEWATCH_TOKEN_FILE="secrets/admin.token")
+    peers = [f"{SERVER}:{7400 + n}" for n in range(1 + others)]
+    Path("server.yaml").write_text(f"{CONFIG}  peers: {json.dumps(peers)}\n{alerts}")
+    os.environ.update(CHANGEWATCH_SERVERS=",".join(peers), CHANGEWATCH_TOKEN_FILE="secrets/admin.token")
+    for n, peer in enumerate(peers[1:], 1):
+        own = {"data": f"data{n}", "listen": peer, "peers": peers, "cluster_key": "secrets/cluster.key"}
+        Path(f"server{n}.yaml").write_text(f"server: {json.dumps(own)}\n{alerts}")
+        _servers.append(spawn(f"server{n}", "changewatch", "server", "--config", f"server{n}.yaml"))
     _run_server()
     ports = [f"{address},{a},to-{b}" for (a, b), address in ADDRESS.items() if a in network.OURS]
     sh("changewatch", "inventory", "load", "-", stdin="\n".join(["address,router,interface", *ports]))

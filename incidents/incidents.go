@@ -32,9 +32,9 @@ func SkipWithoutRouters(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("needs root")
 	}
-	for _, tool := range []string{"python3", "/usr/lib/frr/bgpd", "ip", "nft", "sysctl", "traceroute"} {
+	for _, tool := range []string{"python3", "/usr/lib/frr/bgpd", "ip", "nft", "sysctl", "traceroute", "curl"} {
 		if _, err := exec.LookPath(tool); err != nil {
-			t.Skipf("needs python3, frr, iproute2, nftables, procps and traceroute: %v", err)
+			t.Skipf("needs python3, curl, frr, iproute2, nftables, procps and traceroute: %v", err)
 		}
 	}
 	if out, err := exec.Command("unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "true").CombinedOutput(); err != nil {

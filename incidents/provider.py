@@ -36,10 +36,10 @@ def start_prober(host: str, name: str, *flags: str) -> subprocess.Popen[bytes]:
                  "--join-token-file", "join.token", *(flag.format(host=host) for flag in flags))
 
 
-def start(*flags: str, prepare: Callable[[], None] = lambda: None) -> None:
+def start(*flags: str, prepare: Callable[[], None] = lambda: None, servers: int = 1) -> None:
     """Returns when every route is current. The routers and the server are prepared before any probe, and the flags are the probers'."""
     network.cable()
-    cluster.start_server(ALERTS)
+    cluster.start_server(ALERTS, servers - 1)
     ports = [f"{address}/30,{a},to-{b}" for (a, b), address in network.ADDRESS.items() if a in network.OURS]
     sh("changewatch", "inventory", "load", "-", stdin="\n".join(["address,router,interface", *ports]))
     sh("changewatch", "networks", "load", "-", stdin=NETWORKS)

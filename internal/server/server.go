@@ -23,9 +23,9 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/admit"
 	"changewatch.dev/changewatch/internal/server/auth/gate"
-	"changewatch.dev/changewatch/internal/server/eventlines"
 	"changewatch.dev/changewatch/internal/server/feed"
 	"changewatch.dev/changewatch/internal/server/fit"
+	"changewatch.dev/changewatch/internal/server/jsonlines"
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/server/metrics"
@@ -228,7 +228,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 func httpServer(ctx context.Context, cfg Config, handler http.Handler) *http.Server {
 	web := &http.Server{
-		Handler: droppingStalled(wanted.Handler(eventlines.Wrap(handler))), ConnContext: wanted.ConnContext, TLSConfig: cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
+		Handler: droppingStalled(wanted.Handler(jsonlines.Wrap(handler))), ConnContext: wanted.ConnContext, TLSConfig: cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),

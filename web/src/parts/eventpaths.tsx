@@ -120,7 +120,8 @@ export function EventPaths({ event, params }: { event: Event; params: Params }) 
       note={
         <>
           {evidenceNote} For Parquet:{" "}
-          <code>{`changewatch export event ${id}${event.round > 1 ? ` --round ${from.round}` : ""} -o ${file}.parquet`}</code>
+          <code>{`changewatch export event ${id}${event.round > 1 ? ` --round ${from.round}` : ""} -o ${file}.parquet`}</code>. As
+          JSON lines: <code>{`${location.origin}/paths?event_id=${id}&round=${from.round || event.round}`}</code>
         </>
       }
     >

@@ -158,6 +158,11 @@ func TestEachCallerGetsOnlyItsOwnPaths(t *testing.T) {
 	if code := status(plain, http.MethodGet, plain.URL(c.Addresses[0], "/events"), http.Header{}); code != http.StatusUnauthorized {
 		t.Errorf("a stranger asked for the events' lines, and got %d", code)
 	}
+	for _, lines := range []string{"/paths", "/membership"} {
+		if code := status(plain, http.MethodGet, plain.URL(c.Addresses[0], lines), http.Header{}); code != http.StatusUnauthorized {
+			t.Errorf("a stranger asked for %s, and got %d", lines, code)
+		}
+	}
 	c.refused(only(c.as("", 0).GetStatus(t.Context(), &api.GetStatusRequest{})), connect.CodeUnauthenticated, "needs TLS and credentials")
 	for _, other := range []link.Method[int, int]{"/peer/v1/Read", "/peer/v2/Read", "/peer/v4/Read"} {
 		c.refused(only(other.Call(t.Context(), link.New(c.key.PeerTLS(), nil), c.Addresses[0], new(0))), connect.CodeFailedPrecondition, "only version 3")

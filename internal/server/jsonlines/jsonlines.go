@@ -1,7 +1,7 @@
-// Package eventlines serves WatchEvents as plain JSON lines, for programs that have no Connect client.
+// Package jsonlines serves the streams of events and paths as plain JSON lines, for programs that have no Connect client.
 //
 // It only translates a request and its answer, so credentials and limits apply as they do to the call itself.
-package eventlines
+package jsonlines
 
 import (
 	"bytes"
@@ -9,24 +9,33 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"changewatch.dev/changewatch/api"
 )
 
-// Path is where the lines are served.
-const Path = "/events"
+type stream struct {
+	procedure string
+	request   protoreflect.MessageType
+}
 
-// Wrap adds Path to a handler that serves the API.
+// streams holds them by where they are served.
+var streams = map[string]stream{
+	"/events":     {api.ChangewatchWatchEventsProcedure, (&api.WatchEventsRequest{}).ProtoReflect().Type()},
+	"/paths":      {api.ChangewatchStreamPathsProcedure, (&api.ListPathsRequest{}).ProtoReflect().Type()},
+	"/membership": {api.ChangewatchFollowMembershipProcedure, (&api.MembershipRequest{}).ProtoReflect().Type()},
+}
+
+// Wrap adds them to a handler that serves the API.
 func Wrap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != Path {
+		s, served := streams[r.URL.Path]
+		if !served {
 			next.ServeHTTP(w, r)
 			return
 		}
@@ -36,13 +45,14 @@ func Wrap(next http.Handler) http.Handler {
 			return
 		}
 		out := &lines{ResponseWriter: w, hidden: http.Header{}}
-		body, err := requestOf(r.URL.RawQuery)
+		message, err := requestOf(s.request, r.URL.RawQuery)
 		if err != nil {
 			out.refuse(connect.NewError(connect.CodeInvalidArgument, err))
 			return
 		}
+		body := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
 		call := r.Clone(r.Context())
-		call.Method, call.URL = http.MethodPost, &url.URL{Path: api.ChangewatchWatchEventsProcedure}
+		call.Method, call.URL = http.MethodPost, &url.URL{Path: s.procedure}
 		call.Body, call.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		call.Header.Set("Content-Type", "application/connect+json")
 		call.Header.Del("Connect-Accept-Encoding")
@@ -53,21 +63,6 @@ func Wrap(next http.Handler) http.Handler {
 
 // A message of a Connect stream follows a byte of flags and four of length.
 const prefixSize, endOfStream = 5, 2
-
-func requestOf(query string) ([]byte, error) {
-	values, err := url.ParseQuery(query)
-	req := &api.WatchEventsRequest{Cursor: values.Get("cursor")}
-	switches := map[string]*bool{"effects": &req.Effects, "no_background": &req.NoBackground}
-	for name := range values {
-		if text := values.Get(name); switches[name] != nil && (text == "true" || text == "false") {
-			*switches[name] = text == "true"
-		} else if name != "cursor" {
-			err = fmt.Errorf("%.40q is not understood: give cursor, effects=true or no_background=true", name+"="+text)
-		}
-	}
-	message, errText := protojson.Marshal(req)
-	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...), cmp.Or(err, errText)
-}
 
 // lines writes each message of a Connect stream as a line.
 type lines struct {
