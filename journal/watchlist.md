@@ -30,15 +30,25 @@ So the prober did not change, and one of 0.4.0 keeps the intervals too. `Yield` 
 As requests they would have gone first without any of that, but requests ask the shared first hops and rationed routers too, and are logged as somebody's errand.
 
 Each vantage point goes round the paths of one interval in 85% of it. That takes a cursor for each interval, where a heap of due times would take 100 MB at the limit, and have no bound once a label outgrew the budget.
-A new leader begins at the path that has waited longest. Nothing is stored.
+A path's slot follows from the clock and its vantage point's name, so nothing is stored, and a new leader goes back ten seconds for orders that were lost.
+
+The first version counted credit, and a new leader began at the path that had waited longest. An event's own traces hid where that was, and a path waited 30 s on a 20 s interval.
+It also began all vantage points at the same destination, whose last routers then had 400 traces in one second.
 
 What does not fit is refused when it is loaded. A lower budget is a brake and must always work, and a sync must not fail for a label's growth, so from then on the intervals stretch and `status` says so.
 
 ## One path as an event
 
-The alternative was a new kind of alert, with its own closing, hold and failover. An event has all that already. So a confirmed change of a listed path is sighted as if a hint had led to it.
+The alternative was a new kind of alert, with its own closing, hold and failover. An event has all that already. So if no event has taken a listed path's change after 6 s, the path is asked again, and sighted as if a hint had led to it.
 If the roll call finds nothing wider, the site is that one path. The sighting is repeated until the change is ruled on, since the pool may have had no room for it.
-A change from an imported route is left out: one import in some hundreds is stale, and each would page.
+
+It took three tries. The counts are of 75 s with 400 vantage points, 20,000 destinations and 50,000 listed paths (seed 2, one run each), where a run with no list has no false event.
+
+| Version | Events on listed destinations | False by the scorer | What was wrong |
+|---|---|---|---|
+| Any change from a probed route is sighted so at once | 57 | 3 | A balancer's other way was an event whenever the roll call had, rightly, found nothing |
+| It waits, and is asked ten times | 55 | 1 | Nearly all were stale imports, which the scorer lets pass. A first trace that lacks the stale hop makes the route count as probed, and the second corrects it |
+| **The path's own traces must have heard a hop that it left** | [Below](#measured) | | A new leader has to take that on trust for one interval |
 
 ## Other packets
 

@@ -1,6 +1,7 @@
 package routine
 
 import (
+	"hash/crc32"
 	"math"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ import (
 const (
 	// lapShare of its interval is how long a lap of some paths takes. The rest is for traces that are late.
 	lapShare = 0.85
+	// lastOrders before an election are the likeliest to be lost. They are given again even if some trace has come since, which may be of a few hops.
+	lastOrders = 3 * time.Second
 	// catchUpShare of the budget is the most that they take after a pause.
 	catchUpShare = 1.5 * watchlist.MostShare
 )
@@ -31,94 +34,86 @@ const (
 type intervals struct {
 	laps []*lap
 	// reserved is the share of the budget that they need, as of listed.
-	reserved        float64
-	listed, counted route.Time
+	reserved float64
+	listed   route.Time
 	// lost holds the paths whose traces brought no result.
 	lost  []routeset.Dest
 	share spend.Share
 }
 
-// lap goes round the paths of one interval in the order of their numbers.
+// lap goes round the paths of one interval in the order of their numbers. Each one's slot follows from the clock alone, so every leader has the same.
 type lap struct {
 	interval time.Duration
 	paths    *roaring.Bitmap
-	next     routeset.Dest
-	owed     float64
+	// A round has size slots, and takes period milliseconds. The offset keeps vantage points from tracing one destination at once.
+	size, period, offset int64
+	// next is the number of the first slot that has not been served.
+	next int64
 }
+
+// after returns the first slot after a time, and due a slot's time.
+func (l *lap) after(t route.Time) int64  { return (int64(t)+l.offset)*l.size/l.period + 1 }
+func (l *lap) due(slot int64) route.Time { return route.Time(slot*l.period/l.size - l.offset) }
 
 // listLaps notices changes of the watchlist and of the paths.
 func (v *Beat) listLaps(now route.Time) {
 	p, w, cost := v.p, &v.intervals, 0.0
-	p.listed.Update(p.Watchlist, p.Table)
-	if v.Index == 0 {
+	if p.listed.Update(p.Watchlist, p.Table); v.Index == 0 {
 		p.listedPacer.Forget(now)
 	}
-	old := w.laps
+	old, takesOver := w.laps, w.listed == 0 && v.LastResult != 0
 	w.laps, w.listed = nil, now
 	for _, c := range p.listed.Classes {
-		l := &lap{interval: c.Interval, paths: c.Paths(v.Routes, p.spend.Barred())}
-		if l.paths.IsEmpty() {
-			continue
+		if paths := c.Paths(v.Routes, p.spend.Barred()); !paths.IsEmpty() {
+			w.laps = append(w.laps, &lap{interval: c.Interval, paths: paths, size: int64(paths.GetCardinality())})
+			cost += watchlist.Cost(int(paths.GetCardinality()), c.Interval)
 		}
-		if i := slices.IndexFunc(old, func(o *lap) bool { return o.interval == l.interval }); i >= 0 {
-			l.next, l.owed = old[i].next, old[i].owed
-		} else {
-			l.resume(now, v.Routes)
-		}
-		w.laps, cost = append(w.laps, l), cost+watchlist.Cost(int(l.paths.GetCardinality()), l.interval)
 	}
 	w.reserved = cost / float64(max(v.Budget(), 1))
-}
-
-// resume begins at the path that has waited longest, so that a new leader carries on where the last one stopped.
-func (l *lap) resume(now route.Time, routes *routeset.Set) {
-	oldest := now
-	for d := range routeset.Dests(l.paths) {
-		if measured, _ := routes.Times(d); measured < oldest {
-			oldest, l.next = measured, d
+	// If more is reserved than may be, all intervals stretch alike. That goes by steps, since each change shuffles the slots.
+	stretch := max(math.Ceil(8*w.reserved/watchlist.MostShare-1e-9)/8, 1)
+	for _, l := range w.laps {
+		l.period = int64(lapShare * stretch * float64(l.interval.Milliseconds()))
+		l.offset = int64(crc32.ChecksumIEEE([]byte(v.Name))) % l.period
+		switch i := slices.IndexFunc(old, func(o *lap) bool { return o.interval == l.interval }); {
+		case takesOver: // an earlier leader's last orders may have been lost
+			l.next = l.after(min(now, v.LastResult).Add(-spend.JobLife))
+		case i < 0:
+			l.next = l.after(now)
+		case old[i].size == l.size && old[i].period == l.period:
+			l.next = old[i].next
+		default:
+			l.next = l.after(old[i].due(old[i].next - 1))
 		}
 	}
-	late := now.Sub(oldest).Seconds()/(lapShare*l.interval.Seconds()) - 1
-	l.owed = 1 + max(late, 0)*float64(l.paths.GetCardinality())
 }
 
-// oweTraces adds those that have come due. If more is reserved than may be, all intervals stretch alike.
-func (v *Beat) oweTraces(now route.Time) {
+func (v *Beat) nextListed(now route.Time) (spend.Task, bool) {
 	w := &v.intervals
-	seconds := now.Sub(w.counted).Seconds() / max(w.reserved/watchlist.MostShare, 1)
-	for _, l := range w.laps {
-		l.owed += seconds * float64(l.paths.GetCardinality()) / (lapShare * l.interval.Seconds())
-	}
-	if w.counted = now; now.Sub(w.listed) >= time.Second {
+	if now.Sub(w.listed) >= time.Second {
 		v.listLaps(now)
 	}
-	for _, l := range w.laps {
-		l.owed = min(l.owed, float64(l.paths.GetCardinality())+1)
-	}
-}
-
-func (v *Beat) nextListed() (spend.Task, bool) {
-	w := &v.intervals
 	if len(w.lost) > 0 {
 		return spend.TraceTask(term.Pop(&w.lost), 0, probe.Watch), true
 	}
-	i := slices.IndexFunc(w.laps, func(l *lap) bool { return l.owed >= 1 })
-	if i < 0 {
-		return spend.Task{}, false
-	}
-	l := w.laps[i]
-	next := l.paths.NextValue(uint32(l.next))
-	if next < 0 {
-		next = int64(l.paths.Minimum())
-	}
-	t := spend.TraceTask(routeset.Dest(next), 0, probe.Watch)
-	l.next, l.owed = t.Dest+1, l.owed-1
-	t.Done = func(_ route.Time, f *shard.Finding) {
-		if f == nil {
-			w.lost = append(w.lost, routeset.Dest(next))
+	for _, l := range w.laps {
+		for l.next = max(l.next, l.after(now)-l.size); l.next < l.after(now); {
+			place, _ := l.paths.Select(uint32(l.next % l.size)) // which is under their number
+			d, due := routeset.Dest(place), l.due(l.next)
+			l.next++
+			if measured, _ := v.Routes.Times(d); due < v.p.Start && v.Inherited(d) || due < v.p.Start.Add(-lastOrders) && measured >= due {
+				continue // that leader has had it traced
+			}
+			t := spend.TraceTask(d, 0, probe.Watch)
+			t.Done = func(_ route.Time, f *shard.Finding) {
+				if f == nil {
+					w.lost = append(w.lost, d)
+				}
+			}
+			return t, true
 		}
 	}
-	return t, true
+	return spend.Task{}, false
 }
 
 // shapeListed makes such a trace a turn. It passes over a router that has had a quarter of its cap from them,

@@ -93,8 +93,7 @@ func (p *Routine) BeatOf(v *scene.Vantage) *Beat { return p.vantages[v.Index] }
 
 // First returns the watchlist's traces and the requests, each within their share.
 func (v *Beat) First(now route.Time) spend.NextTask {
-	v.oweTraces(now)
-	listed := v.intervals.share.Limit(now, catchUpShare, v.Budget(), v.nextListed)
+	listed := v.intervals.share.Limit(now, catchUpShare, v.Budget(), func() (spend.Task, bool) { return v.nextListed(now) })
 	requests := v.requests.share.Limit(now, spend.RequestShare, v.Budget(), func() (spend.Task, bool) { return v.nextRequest(now) })
 	return func() (spend.Task, bool) {
 		if t, ok := listed(); ok {
