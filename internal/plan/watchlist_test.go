@@ -124,3 +124,16 @@ func TestAStaleImportThatOutlivesAListedPathsFirstTraceIsNoEvent(t *testing.T) {
 		}
 	})
 }
+
+func TestAListedPathsTracesCarryNoHop(t *testing.T) {
+	play(t, setup{}, func(w *world) {
+		w.quotas[w.hop("w1")] = &quota{perSecond: 2}
+		w.list(10*second, 40)
+		w.run(warmUp + 30*second)
+		for _, o := range w.started {
+			if o.Purpose == probe.Watch && o.Kind == probe.Trace && (o.Spare != 0 || !o.Afresh.Has(1)) {
+				w.Fatalf("a trace may carry the first hops, or those in %b", o.Spare)
+			}
+		}
+	})
+}

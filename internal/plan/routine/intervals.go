@@ -116,11 +116,12 @@ func (v *Beat) nextListed(now route.Time) (spend.Task, bool) {
 	return spend.Task{}, false
 }
 
-// shapeListed makes such a trace a turn. It passes over a router that has had a quarter of its cap from them,
-// as the one before a large customer's addresses may.
+// shapeListed makes such a trace a turn, which asks every hop: a detour that rejoins would hide behind any that it carried.
+// It passes over only a router that has had a quarter of its cap from them, as the one before a large customer's addresses may.
 func (v *Beat) shapeListed(now route.Time, o *probe.Order) {
 	p := v.p
-	o.Turn = true
+	o.Turn, o.Spare = true, 0
+	o.Afresh.Add(1)
 	for ttl := 1; o.Known != nil && ttl <= len(o.Known.Hops); ttl++ {
 		hop := o.Known.At(ttl)
 		if id := p.Router(hop); p.listedPacer.Free(now, id, pace.Urgent) {
