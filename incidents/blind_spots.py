@@ -35,6 +35,8 @@ def ping_filter() -> Checks:
     yield until(lambda: not firing("cut-off") + firing("bank-cut-off"), DUE), "their alert stays open"
     yield until(lambda: not cluster.events("--status", "open"), DUE), "their event stays open"
     yield not cluster.events("--label", "customer=acme", "--background"), "a customer who only drops pings has an event"
+    drop("far", f"ip daddr {BANK} meta l4proto tcp reject with tcp reset; ip daddr {BANK}")
+    yield cluster.ask("trace", "ams", BANK)["route"]["stop"] == "STOP_DARK", "a firewall's reset passes for the host's"
 
 
 def one_prefix() -> Checks:

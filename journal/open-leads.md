@@ -13,9 +13,15 @@ Faults that independent models saw while testing format 3, and that have neither
 - A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`. An event also lacks the paths that are first discovered on its detour.
 
 **Alerts**
-- The page's report links to "Event 0" for dark minutes that have no event.
 - After a relapse, an alert was still open 120 s after the repair in 2 runs of 5. That may be the longer hold after a lull.
 - An outage on a path that went straight from a reroute into a hole named a link that does not exist (once).
+
+**The watchlist and exposure**
+- If a branch drops only some prefixes, other vantage points' paths to those destinations are not exposed. That needs the round's destinations from all shards.
+- A size over the prober's own MTU is loaded without a warning, and its paths get no probe. A prober of 0.4.0 ignores a row's packets, and coverage does not say so.
+- A row with an address inside a listed prefix matches nothing unless that is the address probed. A watchlist in `lists` that does not fit is logged every second, and is no problem in `status`.
+- A listed path that goes dark while an earlier reroute is still open on it can join that event, so its own place is not named.
+- **The way back** has no second half. Traces from both ends go dark alike whichever direction fails. A far prober would have to report the probes that it receives, and the pool to merge that into the event's place.
 
 **Delay**
 - In four recorded runs, a slow link was guessed two links from the true one, which is more than "on or near".

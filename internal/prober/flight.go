@@ -129,6 +129,7 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 		}
 	case r.From.Answers() && !c.forks.either(at, r.From):
 		j.at, j.sent = f.at, max(f.nth, j.replies) // the packets after a late one have not had their time
+		j.stamp = r.Stamp
 		result := f.result(r)
 		if o := &j.order; o.Purpose == probe.Watch && o.TTLs[2] != 0 && j.unsent == 0 && j.replies == 1 {
 			result.Timing = probe.NewTiming(rtt, o.TTLs[0], c.sourceOf(j).Flow.Protocol == packet.UDP)

@@ -25,9 +25,10 @@ type job struct {
 	sibling *siblingTest
 	knock   *knockTest
 	syn     bool
-	// then, if set, is told who answered a Check when that ends.
-	then func(route.Addr)
-	hop  route.Addr
+	// then, if set, is told who answered a Check when that ends. stamp is that of its reply.
+	then  func(route.Addr)
+	hop   route.Addr
+	stamp packet.Stamp
 	// serial changes when the job ends, which disowns its packets.
 	serial uint64
 	// found outlasts the job in its flights.

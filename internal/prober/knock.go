@@ -21,7 +21,12 @@ type knockTest struct {
 	pending int
 	// arrived and passed say that the destination, or the trace's last router, has answered the latest question. doubted says that this is the second.
 	arrived, passed, doubted bool
+	// answer and router are the stamps of their replies.
+	answer, router packet.Stamp
 }
+
+// forged reports whether the answer was a reset that came from no further than the last router, as its firewall's does.
+func (k *knockTest) forged() bool { return k.answer.Reset && k.answer.TTL == k.router.TTL }
 
 // onlyDestinationIsSilent reports whether a trace has gone dark just after the last router that its known route has.
 func (t *tracer) onlyDestinationIsSilent() bool {
@@ -53,8 +58,9 @@ func (c *Core) awaitsKnock(now lease.Mono, j *job) bool {
 		c.knock(now, j, t.last+1)
 	case test.pending > 0:
 	case test.arrived && !test.doubted:
-		*test = knockTest{doubted: true}
+		*test = knockTest{doubted: true, answer: test.answer}
 		c.knock(now, j, t.last)
+	case test.forged():
 	case test.doubted && !test.arrived && sure:
 		c.arrive(now, t, t.last+len(t.known.Hops)-t.hops[t.last].pos)
 	case test.doubted && !test.arrived && test.passed:
@@ -92,8 +98,15 @@ func (c *Core) knock(now lease.Mono, j *job, ttl int) {
 	for range knocks {
 		o := testOrder(dest, uint8(ttl))
 		o.Purpose, o.OneOff = j.order.Purpose, j.order.OneOff
-		c.aside(now, j, o, &test.pending, func(hop route.Addr) {
-			test.arrived, test.passed = test.arrived || hop == dest, test.passed || hop == router
-		}).syn = true
+		var syn *job
+		syn = c.aside(now, j, o, &test.pending, func(hop route.Addr) {
+			switch hop {
+			case dest:
+				test.arrived, test.answer = true, syn.stamp
+			case router:
+				test.passed, test.router = true, syn.stamp
+			}
+		})
+		syn.syn = true
 	}
 }

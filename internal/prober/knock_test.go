@@ -104,3 +104,29 @@ func TestChecksAskByTCPForAWhileIfOnlyThatIsAnswered(t *testing.T) {
 	w.run(tcpOnlyFor)
 	check(4, false, "*")
 }
+
+func TestAResetFromTheLastRoutersFirewallIsNoSignOfLife(t *testing.T) {
+	for answer, want := range map[packet.Stamp]route.Stop{
+		{TTL: 62, Reset: true}: route.Dark,
+		{TTL: 61, Reset: true}: route.Reached,
+		{TTL: 62}:              route.Reached,
+	} {
+		for _, known := range []route.Route{path("A B C Z"), stopped("A B C", route.Dark)} {
+			w := warmWorld(t)
+			w.core.cfg.Source = packet.Source{V4: route.Addr{10: 0xff, 11: 0xff, 12: 11, 15: 1}, Flow: packet.DefaultFlow(packet.ICMP)}
+			w.answer = func(p packet.Probe) packet.Reply {
+				if !p.Syn {
+					return along(path("A B C"))(p)
+				}
+				r := along(path("A B C Z"))(p)
+				if r.Stamp.TTL = 62; r.Kind == packet.Arrived {
+					r.Stamp = answer
+				}
+				return r
+			}
+			if got := w.measure(trace(known)).Route; got.Stop != want {
+				t.Errorf("an answer with %+v makes %v of %v", answer, got, known)
+			}
+		}
+	}
+}

@@ -172,6 +172,7 @@ func (p *process) receive() {
 		if !ok || packet.Damaged(data) {
 			continue
 		}
+		reply.Stamp = packet.StampOf(data)
 		now := p.now()
 		if p.unmatched++; p.core.Receive(min(max(now-age, p.drained), now), reply) {
 			p.unmatched = 0

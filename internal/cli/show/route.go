@@ -57,7 +57,7 @@ func currency(r *api.GetRouteResponse) string {
 func describeRoute(w io.Writer, r *api.GetRouteResponse, verdict string) {
 	fmt.Fprintf(w, "%s to %s, %s\n", r.GetVantagePoint(), r.GetDestination(), verdict)
 	if p := r.GetPackets(); p != nil {
-		fmt.Fprintf(w, "Probed with %s.\n", packets(p))
+		fmt.Fprintf(w, "The watchlist asks for probes with %s.\n", packets(p))
 	}
 	for _, id := range r.GetEventIds() {
 		fmt.Fprintf(w, "Moved by event %d.\n", id)

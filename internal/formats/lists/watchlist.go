@@ -1,12 +1,9 @@
 package lists
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,34 +20,37 @@ func Watchlist(path string) ([]*api.WatchlistRow, error) { return load(path, par
 
 var watchlistColumns = []string{"destinations", "interval", "protocol", "port", "size"}
 
+// remarkColumns are passed over. Any other name is refused, since it may be a misspelt one.
+var remarkColumns = []string{"", "note", "notes", "comment", "comments"}
+
 func parseWatchlist(data []byte) (rows []*api.WatchlistRow, _ error) {
-	table := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
-	table.Comment, table.TrimLeadingSpace = '#', true
+	s, err := readSheet(data, keyKind{is: func(cell string) bool { return isPrefix(cell) || strings.Contains(cell, "=") }})
+	if err != nil {
+		return nil, err
+	}
 	var header []string
-	for {
-		cells, err := table.Read()
-		if errors.Is(err, io.EOF) {
-			_, err = wire.ParseWatchlist(rows)
-			return whole(rows, err)
-		} else if err != nil {
-			return nil, err
-		}
+	err = s.eachRecord(func(_ int, cells []string) (err error) {
 		if header == nil {
 			header, err = watchlistHeader(cells)
-		} else {
-			rows = append(rows, &api.WatchlistRow{})
-			err = readWatchlistRow(rows[len(rows)-1], row{header: header, cells: cells})
+			return err
 		}
-		if line, _ := table.FieldPos(0); err != nil {
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
+		r := row{header: header, cells: cells, separator: s.separator}
+		rows = append(rows, &api.WatchlistRow{})
+		return cmp.Or(r.aligned(), readWatchlistRow(rows[len(rows)-1], r))
+	})
+	if err == nil && header == nil {
+		err = errors.New("the file is empty: a watchlist without rows still has its header")
 	}
+	if err == nil {
+		_, err = wire.ParseWatchlist(rows)
+	}
+	return whole(rows, err)
 }
 
 func watchlistHeader(cells []string) (names []string, _ error) {
 	for _, cell := range cells {
 		name := wire.LabelName(cell)
-		if !slices.Contains(watchlistColumns, name) || slices.Contains(names, name) {
+		if !slices.Contains(remarkColumns, name) && (!slices.Contains(watchlistColumns, name) || slices.Contains(names, name)) {
 			return nil, fmt.Errorf("%.80q is no column, or is there twice: begin with a header of %s", cell, strings.Join(watchlistColumns, ","))
 		}
 		names = append(names, name)

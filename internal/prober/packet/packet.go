@@ -57,6 +57,8 @@ type Reply struct {
 	Code uint8
 	// Labels is the quoted MPLS label stack, top first.
 	Labels []uint32
+	// Stamp is not set by Parse.
+	Stamp Stamp
 }
 
 // Concerns reports whether the probe that r answers went to dest.

@@ -9,6 +9,23 @@ func Damaged(b []byte) bool {
 	return ok && h.proto == protoICMP4 && checksum(sum(message)) != 0
 }
 
+// Stamp helps to tell who wrote a reply, whatever address it bears. It is zero for IPv6, whose raw sockets give no header.
+type Stamp struct {
+	// TTL is what the reply had left, and Reset says that it is a TCP reset.
+	TTL   uint8
+	Reset bool
+}
+
+// StampOf reads that of an IP packet.
+func StampOf(b []byte) Stamp {
+	const flagsAt, reset = 13, 0x04
+	h, segment, ok := parseIP(b)
+	if !ok || !is4(h.dst) {
+		return Stamp{}
+	}
+	return Stamp{TTL: h.ttl, Reset: h.proto == protoTCP && len(segment) >= tcpSize && segment[flagsAt]&reset != 0}
+}
+
 // Parse reads an IP packet. It reports false if that is no reply to a probe of this flow.
 // It ignores the quoted source address, source port and checksum, which NAT rewrites.
 func (f Flow) Parse(b []byte) (Reply, bool) {
