@@ -36,3 +36,23 @@ The host took processor time from the first run of 0.4.0. Black holes and duplic
 
 Seeds 9104 and 9108 ran out of time on both builds. On the three that both finished it is 13 of 20 against 14.
 Half of the misses are small events that are spread thinly over all vantage points, and `bad-day.yaml` has none of those. Tuning on it alone would hide them.
+
+## Failovers, with balancers read apart and shards handed back later
+
+`changewatch bench failover.yaml --seed N`, for 66200, 66201 and 66202. A link of 3 million paths fails, and leaders are killed, paused and cut off.
+
+| | 0.4.0 | `24f5da28` |
+|---|---|---|
+| `reach_s` | 8.0, 6.2, 3.7 | 4.5, 6.3, 5.2 |
+| `reissued_probes` | 0, 0, 13 | 0, 0, 0 |
+| `longest_pause_s` | 4.9, 2.3, 2.3 | 1.4, 1.1, 1.1 |
+| `longest_unplanned_s` | 7.6, 6.6, 5.5 | 12.4, 2.0, 2.1 |
+| `false_events` | 5, 3, 1 | 2, 0, 0 |
+| `false_changed` | 174, 69, 6 | 0, 0, 0 |
+| `false_undone`; `false_unseen`; `late_closings`, in all three | 0; 2; 2 | 1; 0; 1 |
+| Most probes a second at one router | 1,599, 4,137, 2,706 | 4,296, 4,256, 1,634 |
+| p99 of reads, ms | 621, 201, 116 | 152, 147, 124 |
+| A server's cores | 4.8, 4.2, 4.5 | 4.8, 4.1, 4.5 |
+
+The wait of 12.4 s was not traced. The checks behind `reissued_probes` and `false_changed` differ between the two builds: see [repeats](bugs/traces-repeated-across-failovers.md) and [changed tests](changed-tests.md).
+The later build's `changed_by_lost_way` was 0 in all three, so its `false_changed` is 0 by the earlier rule too.
