@@ -250,7 +250,7 @@ func (p *product) unaccountedIn(state *shard.State, vp *shard.VantagePoint, e *e
 // unfollowed names a path that crossed one of a live event's leads and has no state in it, or returns "".
 func unfollowed(state *shard.State, vp *shard.VantagePoint, e *event.Event) string {
 	account := state.Event(e.ID).Account(vp)
-	for _, lead := range e.Leads {
+	for _, lead := range event.Kept(e.Leads) { // one that a split took is a lead of the other event
 		crossed, err := state.ThroughAt(vp, e.Began-1, lead.Hop)
 		check(err)
 		if crossed.AndNot(account.In()); !crossed.IsEmpty() {

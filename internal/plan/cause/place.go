@@ -228,7 +228,7 @@ func (p *Place) darkBeside(o *Place, began time.Duration) bool {
 // vanishesWith reports whether the packets of two places are dropped in one AS, though not just after their hops.
 // Behind a tunnel, the last router to answer is one that their routes had never shown.
 func (p *Place) vanishesWith(o *Place) bool {
-	return !(p.Dark && o.Dark) && p.drops() && o.drops() && p.lostIn != 0 && p.lostIn == o.lostIn
+	return (!p.Dark || !o.Dark) && p.drops() && o.drops() && p.lostIn != 0 && p.lostIn == o.lostIn
 }
 
 // drops reports whether its packets vanish. They then lose every later link, whatever the cause.
