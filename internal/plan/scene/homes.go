@@ -2,6 +2,7 @@ package scene
 
 import (
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/route"
@@ -13,23 +14,31 @@ import (
 // SawFirstRoute reports whether a path's first route was measured during the round.
 func (e *Footprint) SawFirstRoute(o Path) bool {
 	steps, _ := e.p.State.History(o.V.VantagePoint, o.Dest) // rows that cannot be read stop the server
-	return len(steps) > 0 && e.Began <= steps[0].Trace.At && (!e.over || steps[0].Trace.At <= e.Closed)
+	return len(steps) > 0 && e.Began.Add(-slack(steps[0].Trace.Route)) <= steps[0].Trace.At && (!e.over || steps[0].Trace.At <= e.Closed)
+}
+
+// slack is how long before a round's first sign a route may have been its doing. One that gets through is likelier the usual one.
+func slack(r route.Route) time.Duration {
+	if r.Stop.Broken() {
+		return term.EarlySign
+	}
+	return 0
 }
 
 // MayHaveLent reports whether a change takes its path off a route that may never have been more than the round's detour.
 func (e *Footprint) MayHaveLent(c *Change) bool {
-	if e.Opened == 0 || e.homeless || c.New.Stop.Broken() || !c.Imported && !e.over {
+	if e.Opened == 0 || e.homeless || c.New.Stop.Broken() || !c.Imported && c.V.Discovered < e.Began.Add(-term.EarlySign) {
 		return false
 	}
 	// Each address family has its own detour.
 	deserted := e.over && e.wide && c.leaves(func(h route.Addr) bool {
 		return 8*e.joined[h] > e.lessons && e.p.evidence.Heard(h) <= e.Closed.Add(term.Converging/4)
 	})
-	returns := c.Imported && e.Regained(c.Old, c.New)
-	if !deserted && (!returns || !e.OffDetour(c)) {
-		return false
+	returns := e.Regained(c.Old, c.New) && (deserted || c.Old.Stop.Broken() || e.OffDetour(c))
+	if returns && c.Imported && (deserted || !e.over) && (c.V.ArrivedSince(c.Dest, e.Began) || c.leaves(e.broughtIntoUse)) {
+		return true
 	}
-	return returns && (deserted || !e.over) && (c.V.ArrivedSince(c.Dest, e.Began) || c.leaves(e.broughtIntoUse)) || e.SawFirstRoute(c.Path)
+	return (returns || deserted) && (e.over || c.Plain) && e.SawFirstRoute(c.Path)
 }
 
 // broughtIntoUse reports whether a hop of the detours first answered when the round had emptied a link.
