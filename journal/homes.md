@@ -1,7 +1,7 @@
 # Where a path was, after its event has gone
 
 A path's former routes were known only while the event that moved it was open, and only to the leader that saw it move.
-Five known issues were put down to that. Tracing each gave four causes, and the fifth had a cause of its own.
+Five known issues were put down to that. Tracing them gave three causes, and one that is not about homes.
 
 ## A new leader rebuilt another past than the old one had
 
@@ -58,7 +58,14 @@ One rule, `MayHaveLent`, now speaks for all first routes, found or imported, whe
 
 Distrusting every import on a detour was weighed again. If a link is drained and its detour then fails, all paths fall back, and the detour's own would go unreported. A test guards that.
 
-**Left.** A leader that began after the failure has no such times, and knows only which imports arrived during the event.
+A new leader has no such times. So the roll call that founds a site also asks which hops of the detour were spare, and the site keeps those.
+
+**Left.** After an election that covers only each site's first detour. Of the others, a leader knows only which imports arrived during the event.
+
+## The repair of a first route was taken for a move
+
+A path that was first found in a loop or a cut has no detour to leave, so its repair was no return. If the link failed again within seconds, the next round took the change, with the loop as its old route.
+`MayHaveLent` now speaks for open events too, and for broken routes. In a story of that, 3 plays of 16 had such an old route, and now none.
 
 ## A first route that was no detour
 

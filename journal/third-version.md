@@ -25,6 +25,7 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | The [watchlist](watchlist.md) | The setting `watchlist` | It is refused, since a leader of 0.4.0 would not keep it |
 | A trace with other packets than its path's | Nothing: a leader takes one-off results out of a batch before it logs that | It is refused, since a leader of 0.4.0 would store it as the path's route |
 | The paths that a settled incident [never traced](homes.md) | A suspicion with the round -4 or -5, and `Change.Settled` | Their traces can make a second event |
+| The hops that were spare until a site's paths took them | `Site.Spare`, from `Spare` in a roll call's answers | Only the leader of that time knows |
 | Whether a settled event may be a fault | `Event.Outcome` | It is guessed from the leads |
 | The hop before a first route's refusal is in question, and a cut at a round's sites is no measured old route | Suspicions and proofs | Only the end is, and it may be |
 | Paths that are [presumed back](presumed-back.md) after an undo | `Decisions.Presume`, and a vantage point's homecomings | They are only suspected |

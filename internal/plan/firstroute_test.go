@@ -97,6 +97,22 @@ func TestImportsOfADetourJustBeforeTheFailureMakeNoEventOfTheRepair(t *testing.T
 	}
 }
 
+func TestImportsOfADetourJustBeforeTheFailureMakeNoEventOfTheRepairAfterAnElection(t *testing.T) {
+	t.Parallel()
+	for s := smallWorlds["imported"]; s.plan.Seed < 6; s.plan.Seed++ {
+		w := newWorld(t, s)
+		w.run(warmUp)
+		undo := w.reroute(everywhere, "w1", "d1 d2")
+		w.importMore(w.moment().Time.Add(-time.Hour))
+		w.run(30 * second)
+		w.outage(0)
+		w.run(30 * second)
+		undo()
+		w.run(time.Minute)
+		w.wantEvents(1)
+	}
+}
+
 // The detour had answered before the link was emptied, so the imports on it were at home.
 func TestAFailureOfADetourWithPathsOfItsOwnIsAnEventThoughAllFallBack(t *testing.T) {
 	play(t, setup{layout: forkWith("e1 e2", "d1 d2"), dests: 400}, func(w *world) {

@@ -95,6 +95,8 @@ type Site struct {
 	Rivals []route.Addr `cbor:"14,keyasint,omitempty"`
 	// From is the event that had it before a split.
 	From event.ID `cbor:"30,keyasint,omitempty"`
+	// Spare are the hops of its first detour that no shard had heard before it was emptied.
+	Spare []route.Addr `cbor:"40,keyasint,omitempty"`
 	// Keys are the marks that best explain its changes. They are replaced, never modified.
 	Keys []Key `cbor:"11,keyasint,omitempty"`
 }

@@ -42,10 +42,10 @@ func (e *Footprint) MayHaveLent(c *Change) bool {
 }
 
 // broughtIntoUse reports whether a hop of the detours first answered when the round had emptied a link.
-// That link's own replies show that this leader was listening.
+// That link's own replies show that somebody was listening. A later leader knows only of each site's first detour.
 func (e *Footprint) broughtIntoUse(hop route.Addr) bool {
 	return e.joined[hop] > e.left[hop] && slices.ContainsFunc(e.sites, func(q *Site) bool {
-		return q.Held > e.p.Start && q.Empty() && !e.p.evidence.HeardBefore(hop, q.Held)
+		return q.Held != 0 && q.Empty() && (slices.Contains(q.Spare, hop) || q.Held > e.p.Start && !e.p.evidence.HeardBefore(hop, q.Held))
 	})
 }
 

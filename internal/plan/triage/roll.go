@@ -1,6 +1,7 @@
 package triage
 
 import (
+	"cmp"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/plan/cause"
@@ -65,6 +66,8 @@ func (p *Triage) CallRoll(now route.Time, call *pool.Call) {
 	r.answer.Known = slices.DeleteFunc(c.Marks(p.Atlas.AS), func(m cause.Mark) bool {
 		return !m.Joined || !p.Atlas.Crossed(m.Border) && p.Atlas.Paths(p.Atlas.ID(m.Hop)) == 0
 	})
+	held := cmp.Or(p.evidence.Heard(c.Departure()), c.At)
+	r.answer.Spare = slices.DeleteFunc(c.Joined(), func(h route.Addr) bool { return p.evidence.HeardBefore(h, held) })
 	for _, b := range c.Borders(p.Atlas.AS) {
 		r.answer.Crossings = append(r.answer.Crossings, pool.Crossing{Border: b, Paths: p.Atlas.Carried(b)})
 	}
