@@ -39,8 +39,8 @@ var freshChecks = []check{
 			r.Results = append(r.Results, result{Path: x.Path, Acked: 1, Route: row{At: x.Route.At}, TTL: 1, Hop: "192.0.2.1"})
 		})
 	}},
-	{"5g a route that is inferred to have moved is not current", inferredNotCurrent, func(r *record) {
-		forge(r.Inferred, func(x *routeRead) bool { return !x.Current }, func(x *routeRead) { x.Current = true })
+	{"5g a route that is inferred to be left is not current", inferredNotCurrent, func(r *record) {
+		forge(r.Inferred, func(x *inferredRead) bool { return !x.Read.Current && x.Read.Route.At < x.Began }, func(x *inferredRead) { x.Read.Current = true })
 	}},
 	{"5h nor is the detour of an undone event, until it is traced", detoursNotCurrent, allCurrent},
 	{"5i nor is a new route that only one trace has seen", newRoutesSeconded, allCurrent},
@@ -176,9 +176,22 @@ func carriedNotCurrent(r *record, v *verdict) {
 	}
 }
 
+// inferredNotCurrent allows only a route that the inference says nothing against: it was traced during the round, crosses none of
+// its leads, and came of a move or a return that has been accounted for. A path that goes home from a failed detour is one such.
 func inferredNotCurrent(r *record, v *verdict) {
-	for _, x := range r.Inferred {
-		v.expect(!x.Current, "%v of %v serves %v from %s", x.Call, x.Path, x.Route.Hops, clock(x.Route.At))
+	rounds := groupBy(r.Events, func(e eventRead) moment { return e.Began })
+	for _, in := range r.Inferred {
+		x, fate := in.Read, api.Fate_FATE_UNSPECIFIED
+		for _, kept := range r.History[x.Path] {
+			if kept.At <= x.Route.At && kept.Fate != api.Fate_FATE_UNSPECIFIED {
+				fate = kept.Fate
+			}
+		}
+		atLead := func(e eventRead) bool {
+			return e.Call.End < x.Call.Start && slices.ContainsFunc(e.Leads, func(hop string) bool { return slices.Contains(x.Route.Hops, hop) })
+		}
+		ok := !x.Current || x.Route.At > in.Began && (fate == api.Fate_FATE_IN_EVENT || fate == api.Fate_FATE_UNDO) && !slices.ContainsFunc(rounds[in.Began], atLead)
+		v.expect(ok, "%v of %v serves %v from %s", x.Call, x.Path, x.Route.Hops, clock(x.Route.At))
 	}
 }
 

@@ -49,8 +49,8 @@ type record struct {
 	Events     []eventRead
 	Rounds     []roundRead
 	Moves      []moveRead
-	Inferred   []routeRead // of paths that the same answer gave as inferred_changed in an open event
-	Streamed   []call      // stream messages, with Start equal to End
+	Inferred   []inferredRead // of paths that the same answer gave as inferred_changed in an open event
+	Streamed   []call         // stream messages, with Start equal to End
 	Notices    []notice
 	Listings   []listing
 
@@ -116,6 +116,12 @@ type routeRead struct {
 	Checked   moment
 	Current   bool
 	Final     bool
+}
+
+type inferredRead struct {
+	Read routeRead
+	// Began is when the event's round did.
+	Began moment
 }
 
 type historyRead struct {

@@ -46,10 +46,16 @@ func (e endpoint) explainInferred() {
 		for range min(len(page.GetPaths()), 4) {
 			p := pick(page.GetPaths())
 			res, c := ask(e, e.ExplainPath, &api.ExplainPathRequest{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
-			if route := res.GetRoute(); slices.ContainsFunc(res.GetStandings(), func(s *api.Standing) bool {
-				return s.GetState() == inferred && slices.Contains(route.GetEventIds(), s.GetEventId())
-			}) {
-				add(e.rec, &e.rec.Inferred, routeRead{Call: c, Path: path{p.GetVantagePoint(), p.GetDestination()}, Route: rowOf(route.GetRoute()), Current: route.GetCurrent()})
+			route := res.GetRoute()
+			read := routeRead{Call: c, Path: path{p.GetVantagePoint(), p.GetDestination()}, Route: rowOf(route.GetRoute()), Current: route.GetCurrent()}
+			for _, s := range res.GetStandings() {
+				if s.GetState() == inferred && slices.Contains(route.GetEventIds(), s.GetEventId()) {
+					x := inferredRead{Read: read, Began: c.End}
+					if i := slices.IndexFunc(open.GetEvents(), func(o *api.Event) bool { return o.GetId() == s.GetEventId() }); i >= 0 {
+						x.Began = momentOf(open.GetEvents()[i].GetBeganAt())
+					}
+					add(e.rec, &e.rec.Inferred, x)
+				}
 			}
 		}
 	}
