@@ -76,3 +76,11 @@ The trace then has that router twice. A second look at the end cannot show that,
 
 On drawn seed 61015, a path was cut off 100 s before the round that reported it, with no event of its own. The cut was served as its measured old route.
 A cut at a round's own sites is now the move if that round cuts paths off, and is otherwise a prediction.
+
+## Inferred to have moved, and current
+
+The audit's check 5g allowed no path to be both. With seed 90419 it failed in 219 of 19,181 cases. In each, the route had been traced during the round, crossed none of its leads, and came of a change with a fate.
+In the two that were read in full, the path had been on a flap's detour when that failed, and had been traced since. The event rightly goes on listing it, and the route is true.
+Keeping such routes from being current [was a bug once](bugs/n-double-undo-suspected.md), and taking back the report would lose a true one. So the check now allows just that case, and asks for all three conditions.
+
+The record did show a fault. Once such a path was home, its old route in the detour's event became its home too, unless the flap had lasted 30 s more. The route that was at the round's sites now stays.

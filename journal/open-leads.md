@@ -5,7 +5,7 @@ Faults that independent models saw while testing format 3, and that have neither
 **Promises**
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
 - In two of those six, seeds 74100 and 74104, the core link was not reached in 120 s. Release 0.4.0 misses it on 74104 too (recall 0.972 against 0.968), and has not run on 74100.
-- `audit -seed 90419` at `24143a6b` failed check 5g in 192 of 26,338 cases, on 40 paths: a route that was inferred to have moved was served as current. The three that were read had been traced within 13 s. Check 4i also finds a few paths left as `budget`.
+- `audit -seed 90419` fails check 4i: three events that are still open at its end have 9 to 35 paths left as `budget`.
 - In one record of five servers, 39% of the checks near a failover were made again, against 26% at other times.
 - A prober that stops sending, and falls silent just before it would say so, keeps current routes for up to 10 s.
 
@@ -70,7 +70,6 @@ Faults that independent models saw while testing format 3, and that have neither
 ## Around cluster version 2
 
 - A report's path-minutes are fewer than its rounds' paths times their lengths, and rightly: it stops counting a path that is seen home. In one recorded run it gave 1,140, the rounds 1,204, and the true repairs 1,048.
-- The audit's check 5g failed once in 8,929 cases, in a rolling upgrade: a path that was inferred to have moved had a current route. By the code that happens only through `tracedClear`, for a path traced during the round onto another event's route, which is meant. The check knows no such case. It came again, 5 times in 6,645 cases and all after the upgrade, in `audit -old` with 0.4.0, `-rolling -upkeep -seed 70301`. Those cases were not examined.
 - [An alert's traces](bugs/traces-repeated-across-failovers.md#the-cause-at-full-size) may still count as `reissued_probes` at full size.
 - A removed destination leaves about 380 bytes.
 - A row that went from an address to its prefix under 0.3.0 stays tracked when it leaves the list after the upgrade. It looks like one that was also added by hand.
@@ -82,7 +81,8 @@ Faults that independent models saw while testing format 3, and that have neither
 
 Each was seen on real programs, but has no script that repeats it, or was not followed up.
 
-- A path that was first discovered during an event got the detour or loop as its old route, and home as its new one (2 records of 6). A reply from after a repair was the proof for a second event (4 of 6).
+- If paths are added while a link is cut, and it fails again 10 s after its repair, the roll call can choose the router before it. That is then a second event, and not the next round (8 plays of 16).
+- A reply from after a repair was the proof for a second event (4 of 6).
 - With a failover every 8 s, a black hole often makes no event until the failovers stop, though it [pages](set-of-cut-paths.md). After one of 30 s, at a budget of 30, some true routes were still `suspected` 100 s later.
 - Two story tests pass on their two seeds and [fail on others](dividing-the-planner.md#a-random-stream-for-each-part-not-landed): a large site that is still in use passes for failed (5 of 40), and a path that stays cut off between two events gets the cut as its old route (1 of 30).
 - `eval` can count `unaccounted_paths` where none was dropped, as it did on drawn seed 61079: [the scorer takes a late refusal for a change](bugs/audit-counts-late-refusal.md). A patch awaits review. [Grouping has more leads](one-cause.md#what-is-left).

@@ -92,6 +92,17 @@ func TestACutAtARoundsSiteIsNeverAMeasuredOldRoute(t *testing.T) {
 	}
 }
 
+func TestAPathThatGoesHomeFromAFailedDetourKeepsThatAsItsOldRoute(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.trace("A E C x", 10)
+	f.open(1, 10, "B", f.moves(ledger.Changed, "x"))
+	e := f.open(2, 60, "E", f.moves(ledger.InferredChanged, "x"))
+	f.undo(1, 1, 75)
+	f.decide(Decisions{Fates: []Fate{{f.trace("A B C x", 80).Change.Key, Undo, 1}}})
+	f.want(f.served(e), "inferred_changed: A E C x? > -")
+}
+
 func TestAnEarlierEventsUntracedDetourIsNotTheNextOnesNewRoute(t *testing.T) {
 	f, _ := failB(t)
 	f.undo(1, 1, 50)
