@@ -84,3 +84,22 @@ In the two that were read in full, the path had been on a flap's detour when tha
 Keeping such routes from being current [was a bug once](bugs/n-double-undo-suspected.md), and taking back the report would lose a true one. So the check now allows just that case, and asks for all three conditions.
 
 The record did show a fault. Once such a path was home, its old route in the detour's event became its home too, unless the flap had lasted 30 s more. The route that was at the round's sites now stays.
+
+## A repair's third ways: not mended
+
+`repair-shown-as-event` stays. Its story has paths leave a detour for 12 s before they go home, and wants no event. `TestTheFailureOfADetourEndsWithTheFirst…` has them leave it in just the same way, and wants an event within 10 s. No planner passes both.
+
+| `n-healed-black-hole.yaml`, seeds 200000 to 200023 | Runs with a repair event | Mean `detect_s` | |
+|---|---|---|---|
+| As it is | 3 | 11.1 | |
+| [Every reroute of an open event's paths waits 12 s](homes/wait-always.patch) | 1 | 11.4 | The story passes, and the other test fails |
+| [Only if that event came slowly, or they loop](homes/wait-gradual.patch) | 3 | 11.2 | On a later planner, so the seeds differ. Seed 200020, which it was made for, still had one |
+
+Whether a detour's failure may be shown 12 s later is a choice between two promises, and was not made.
+One story also showed an event of loops whose hosts had not been polled yet, since it got its paths only as it was shown.
+
+## Old routes that are still wrong
+
+On 29 small drawn seeds from 61003, two runs had four wrong old routes. One was the cut above. In the other three, part of an earlier failure was found 44 s late, and 12 s after the round whose paths it had already moved.
+Doubting old routes at the hops of events that begin up to 30 s later should mend those. It was not built, since every failure of a detour would then make the first event's old routes predictions.
+The one `wrong_current`, on seed 61079, was a trace of 3.4 s that began before another event's repair moved its path. By reading, the scorer dates it by its end alone.
