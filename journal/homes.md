@@ -103,3 +103,9 @@ One story also showed an event of loops whose hosts had not been polled yet, sin
 On 29 small drawn seeds from 61003, two runs had four wrong old routes. One was the cut above. In the other three, part of an earlier failure was found 44 s late, and 12 s after the round whose paths it had already moved.
 Doubting old routes at the hops of events that begin up to 30 s later should mend those. It was not built, since every failure of a detour would then make the first event's old routes predictions.
 The one `wrong_current`, on seed 61079, was a trace of 3.4 s that began before another event's repair moved its path. By reading, the scorer dates it by its end alone.
+
+## At full size
+
+`bad-day.yaml` with seed 62002 scored the same in every figure with the first five changes as without.
+With the rest, seed 65001 reached two events of five, where an earlier planner had reached four: a part of the peering was merged into the shift. The same commit without them does the same, path for path, in the 66 s that it was run.
+That run also had three repair events, against one. They come after those 66 s, so their cause is not known.
