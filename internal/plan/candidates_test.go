@@ -68,3 +68,23 @@ func TestWhyGivesACandidatesRankAndHowMuchOfTheZoneItCrosses(t *testing.T) {
 		}
 	})
 }
+
+// A balancer that seldom takes its other way passes a burst of checks. Its path goes to and fro whatever the event does.
+func TestAPathThatOnlyGoesBackToItsEarlierWayJoinsNoEvent(t *testing.T) {
+	lost := func(p path) bool { return west(p) && p.dest%3 == 0 }
+	odd := path{"ams", 1}
+	play(t, setup{layout: threeWays, dests: 900}, func(w *world) {
+		w.run(warmUp)
+		back := w.reroute(func(p path) bool { return p == odd }, "w4", "w5")
+		w.request(odd)
+		w.run(70 * second)
+		w.reroute(lost, "w3", "w4")
+		id := w.awaitEvent(10*second, 1)
+		w.run(5 * second)
+		back()
+		w.request(odd)
+		if w.run(15 * second); w.state(id, odd).Reported() {
+			w.Fatalf("%v is reported\n%s\n%s", odd, w.story(odd), w)
+		}
+	})
+}

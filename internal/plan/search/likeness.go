@@ -5,13 +5,20 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/route"
 )
 
 // Resembles reports whether a lasting change, which none of the event's sites has, is like those that they do have.
 func (e *Search) Resembles(c *scene.Change) bool {
 	return e.zones.known != nil && !e.Background && !e.Cuts() && !c.New.Stop.Broken() &&
-		slices.ContainsFunc(c.Zones, func(z route.Zone) bool { return e.followsOrigin(c, z) || e.shiftsInside(c, z) })
+		slices.ContainsFunc(c.Zones, func(z route.Zone) bool { return !wavers(c, z) && (e.followsOrigin(c, z) || e.shiftsInside(c, z)) })
+}
+
+// wavers reports whether a zone may be a per-packet balancer's, though one burst of checks found it steady: it has a hop of
+// a known one, or the path has only gone back to the way that it had before.
+func wavers(c *scene.Change, z route.Zone) bool {
+	return c.MayBeFork(z) && (slices.ContainsFunc(slices.Concat(z.Old, z.New), c.V.Forks().Has) || c.V.Retraces(c.Stored, term.Remembered))
 }
 
 // followsOrigin reports whether a path to a moved origin has gone the way of the others. An AS whose neighbour's route has
