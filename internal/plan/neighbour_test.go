@@ -75,3 +75,27 @@ func TestAFaultThatOutlastsItsNeighbourIsNeverWithoutAnOpenEvent(t *testing.T) {
 		})
 	}
 }
+
+func TestTheSmallerOfTwoLinksThatFailTogetherIsSeenMended(t *testing.T) {
+	lesser := func(p path) bool { return p.origin()%4 == 1 }
+	play(t, setup{layout: withNeighbour(lesser), dests: 1000}, func(w *world) {
+		w.run(warmUp)
+		mendWest := w.failWest()
+		mend := w.reroute(everywhere, "w8", "w9")
+		w.run(40 * second)
+		mend()
+		w.run(40 * second)
+		w.wantEvents(2)
+		first, part := w.events()[0].ID, w.events()[1].ID
+		w.awaitStatus(0, first, event.Open)
+		w.awaitReach(0, first, west)
+		w.awaitStatus(0, part, event.Undone)
+		w.awaitReach(0, part, lesser)
+		mendWest()
+		if w.awaitStatus(20*second, first, event.Undone); w.event(first).RepairUnseen || w.event(part).RepairUnseen {
+			w.Fatalf("a repair was not seen\n%s", w)
+		}
+		w.run(time.Minute)
+		w.wantEvents(2)
+	})
+}
