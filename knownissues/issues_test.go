@@ -14,7 +14,6 @@ var issues = map[string]show{
 	"other-cause-next-round":    goTest("internal/plan/pool", "TestACutBeyondALinkThatHadFailedIsAnotherEvent"),
 	"rationed-refusal-changes":  goTest("internal/plan", "TestEveryPathBehindRationedRefusalsEndsAtTheirRouter"),
 	"one-cause-two-events":      goTest("internal/lab/eval", "TestALinkThatFailsSlowlyIsOneEvent"),
-	"two-causes-one-event":      goTest("internal/plan", "TestTheSmallerOfTwoLinksThatFailTogetherIsSeenMended"),
 	"seen-repair-called-unseen": score(hole, "false_unseen", 0, 200000, 200002, 200006, 200008, 200011, 200018, 200021, 200023, 200026, 200028, 200032, 200036, 200029, 200049, 200056),
 	"events-found-late":         score(flap, "reached_share", 1, 686),
 	"false-verified":            score("knownissues/drawn-5063.yaml", "false_verified", 0, 5063),

@@ -76,3 +76,26 @@ func TestNothingIsPresumedAfterARepairThatLeavesManyPathsOnTheDetour(t *testing.
 		}
 	})
 }
+
+// An alert waits until the bound is under its rule's threshold.
+func TestAnOutagesChecksGoOnUntilFewPathsCanBeLeftInIt(t *testing.T) {
+	for name, left := range map[string]int{"whole": 0, "partial": 400} {
+		t.Run(name, func(t *testing.T) {
+			play(t, setup{dests: 10000, vps: 1, budget: 60}, func(w *world) {
+				w.run(warmUp)
+				mend := w.reroute(everywhere, "w2", "drop")
+				id := w.awaitEvent(40*second, 1)
+				w.awaitReach(20*second, id, west)
+				mend()
+				w.awaitStatus(30*second, id, event.Undone)
+				w.reroute(func(p path) bool { return p.dest < 2*left }, "w2", "drop")
+				w.run(50 * second)
+				_, vp, _ := w.locate(path{"ams", 0})
+				_, got := vp.Homecoming(id, 1)
+				if most := got.MostAway * 5000 / 1e6; left == 0 && (most == 0 || most > 40) || most > 0 && most < left {
+					w.Fatalf("%d are cut off, and the bound is %d: %+v", left, most, got)
+				}
+			})
+		})
+	}
+}

@@ -72,6 +72,10 @@ func (r *ruling) leftByRound(round *api.Event) (left leftover, _ error) {
 	if err := r.EachAsItIs(r.ctx, paths, func(p, now *api.Path) { tracked[p] = now }); err != nil {
 		return left, err
 	}
+	whole, err := r.Host.GetEvent(r.ctx, &api.GetEventRequest{Id: round.GetId(), Round: round.GetRound(), Top: 1})
+	if err != nil {
+		return left, err
+	}
 	all := res.GetEvent().GetTally().GetReported()
 	worst := sample.Impact(all).GetUnreachable()
 	var wanted []*api.Path
@@ -91,7 +95,10 @@ func (r *ruling) leftByRound(round *api.Event) (left leftover, _ error) {
 			}
 		case sample.IsCutOff(i):
 			found[p], wanted = recovery.Untraced(round, p, now), append(wanted, p)
-			if !now.GetCurrent() && r.now.Sub(recovery.UndoneAt(round)) < checksWithin {
+			// Random checks may show that too few are left to matter to this rule, even if all were its own.
+			mostLeft := now.GetPresumedBack().GetMostAway() * float64(whole.GetEvent().GetTally().GetReported())
+			vouched := mostLeft > 0 && mostLeft < float64(r.rule.Least(r.tracked))
+			if !now.GetCurrent() && !vouched && r.now.Sub(recovery.UndoneAt(round)) < checksWithin {
 				found[p] = recovery.Unprobed
 			}
 		}

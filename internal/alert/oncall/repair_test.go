@@ -31,3 +31,27 @@ func TestALargeOutageThatIsWhollyMendedSaysHowFarItsChecksHaveCome(t *testing.T)
 	s.run(describeEvery)
 	s.expect("opened updated closed")
 }
+
+func TestAnOutageClosesOnRandomChecksOnlyIfTheyLeaveTooFewPathsForItsRule(t *testing.T) {
+	for mostAway, want := range map[float64]string{0.001: "opened closed", 0.5: "opened updated"} {
+		s := newScene(t, cut)
+		home := s.way(homeWay...)
+		s.run(time.Second)
+		s.move("ams", 250, home, s.way(brokenWay...))
+		traced, inferred := s.paths[:200], s.paths[200:]
+		for _, p := range inferred {
+			p.Route, p.Current, p.Staleness = home, new(false), api.Staleness_STALENESS_SUSPECTED
+			p.NewRoute = &api.Route{Hops: p.GetNewRoute().GetHops(), Stop: p.GetNewRoute().GetStop(), Predicted: true}
+		}
+		s.trace(traced, brokenWay)
+		s.run(time.Minute)
+		s.end(api.EventStatus_EVENT_STATUS_UNDONE)
+		s.run(time.Second)
+		s.trace(traced, homeWay)
+		for _, p := range inferred {
+			p.PresumedBack = &api.Presumption{MostAway: mostAway}
+		}
+		s.run(pastHold)
+		s.expect(want)
+	}
+}

@@ -48,11 +48,14 @@ const (
 	// Paths are presumed back once no more than loosestBound of them can be away. The checks go on until closeBound, or mostChecks.
 	loosestBound, closeBound = 0.05, 0.01
 	mostChecks               = 1000
+	// An outage's paths are asked at their own ends, which is the check that each needs anyway. Alerts wait for those,
+	// so they go on at outageRate in each shard until no more than fewPaths can be cut off.
+	outageRate, fewPaths = 200, 10
 	// mostPending bounds the drawn paths that wait for a router or a vantage point.
 	mostPending = 64
 )
 
-// SpotCheck checks the paths of the detours that have lately been undone. An outage's paths are each asked at their own destination, which is quick.
+// SpotCheck checks the paths of the rounds that have lately been seen mended.
 func (p *Judge) SpotCheck(now route.Time) {
 	for e := range p.spotChecks {
 		if !slices.Contains(p.scene.Ended(), e) {
@@ -60,7 +63,7 @@ func (p *Judge) SpotCheck(now route.Time) {
 		}
 	}
 	for _, e := range p.scene.Ended() {
-		if p.spotChecks[e] == nil && e.Opened != 0 && !e.Background && now.Sub(max(e.Closed, p.Start)) < term.Converging && !e.Cuts() {
+		if p.spotChecks[e] == nil && e.Opened != 0 && !e.Background && now.Sub(max(e.Closed, p.Start)) < term.Converging && !e.RepairUnseen {
 			p.spotChecks[e] = p.resumeSpotCheck(e)
 		}
 		if s := p.spotChecks[e]; s != nil {
@@ -96,6 +99,9 @@ func mostAway(p shard.Presumption) int {
 
 func (s *spotCheck) step(now route.Time) {
 	rate := spotCheckRate / float64(s.p.Shards)
+	if s.e.Cuts() {
+		rate = outageRate
+	}
 	for (len(s.waiting) > 0 || s.wants(now)) && spend.Allow(&s.asked, now, rate) {
 		if s.wants(now) {
 			s.draw(now)
@@ -116,7 +122,9 @@ func (s *spotCheck) step(now route.Time) {
 }
 
 func (s *spotCheck) wants(now route.Time) bool {
-	return now >= s.resumes && len(s.pending) < mostPending && s.Checked < mostChecks && audit.MostMissed(s.Checked, s.Missed) > closeBound
+	bound := audit.MostMissed(s.Checked, s.Missed)
+	loose := s.Checked < mostChecks && bound > closeBound || s.e.Cuts() && bound*float64(s.e.Size()) > fewPaths
+	return loose && now >= s.resumes && len(s.pending) < mostPending
 }
 
 // log tells the shard. Nothing is presumed at a vantage point that has missed the draw, or whose own paths are often away.
@@ -165,7 +173,11 @@ func (s *spotCheck) draw(now route.Time) {
 }
 
 // aim returns the hop that shows a path to be on its route from before the round: one of its sites', or else one that others have left.
+// After an outage it is the last.
 func (s *spotCheck) aim(home route.Route) (route.Addr, int) {
+	if s.e.Cuts() && !home.Stop.Broken() {
+		return home.Last(), len(home.Hops)
+	}
 	sites := slices.SortedStableFunc(slices.Values(s.e.Sites()), func(a, b *scene.Site) int { return b.Moved*a.Paths - a.Moved*b.Paths })
 	for _, q := range sites {
 		if ttl := scene.Telling(q.Cell, home); ttl > 0 {
@@ -183,7 +195,7 @@ func (s *spotCheck) ask(now route.Time, x *drawn, rate float64) {
 	case v.Offline() || !v.Wanted(x.Dest):
 		x.done, x.dropped = true, true
 		return
-	case !v.MayProbe(x.Dest) || !v.AffordsLook(now) || !s.p.spend.Book(now, pace.Urgent, 2*rate, x.hop):
+	case !v.MayProbe(x.Dest) || !s.affords(now, v) || !s.p.spend.Book(now, pace.Urgent, 2*rate, x.hop):
 		s.waiting = append(s.waiting, x)
 		return
 	}
@@ -198,6 +210,14 @@ func (s *spotCheck) ask(now route.Time, x *drawn, rate float64) {
 		}
 		x.done, x.back = true, f.Result.Hop == x.hop && f.Result.Manner != probe.Refused
 	}))
+}
+
+// affords gives an outage's many checks a larger share, which yields to the samples of other events.
+func (s *spotCheck) affords(now route.Time, v *scene.Vantage) bool {
+	if s.e.Cuts() {
+		return v.AffordsRecheck(now, false, true)
+	}
+	return v.AffordsLook(now)
 }
 
 func (s *spotCheck) count(now route.Time, x *drawn) {
