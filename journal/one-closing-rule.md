@@ -28,12 +28,17 @@ Three changes are to *when* a round ends. None was measured alone.
 
 ## Measured
 
-| 40 runs from 200000, on which the causes were found | `d2581d1a` | First form | Passages, before their last two fixes |
-|---|---|---|---|
-| `false_undone` | 0 | 1 | 1 |
-| `false_unseen` | 5 | 4 | 3 |
-| `late_closings` | 1 | 3 | 1 |
-| Undo seen within 20 s, of 160 | 86 | 84 | 88 |
+| 40 runs from 200000, on which the causes were found | `d2581d1a` | First form | Passages, before their last two fixes | All, with the grouping and sampling that landed meanwhile |
+|---|---|---|---|---|
+| `false_undone` | 0 | 1 | 1 | 0 |
+| `false_unseen` | 5 | 4 | 3 | 5 |
+| `late_closings` | 1 | 3 | 1 | 3 |
+| Undo seen within 20 s, of 160 | 86 | 84 | 88 | 96 |
+| Repairs seen | 153 | 156 | 151 | 150 |
+
+Eight drawn runs, most of them picked for a wrong mark (61079, 61083, 61087, 61095, 61099, 61111, 61115 and 61127), went from 7 wrong marks to 1 and from 6 late closings to 2, between the first column's build and the last's. Neither had a false undo. These too were read while tuning, and no fresh seeds were run.
+
+At full size, on `bad-day.yaml` with seed 62001, the link's repair was seen after 3.5 s against 7, and the shift's after 23 s, where it had not been by the end. That run lasted 200 s in place of 165. It had two wrong marks and one false undo, against one and none, all for second events of one cause.
 
 ## The first form, measured on `0fb47e62`
 
@@ -64,4 +69,7 @@ The wrong route, on seed 200113, was traced 0.56 s into a router's repair, and s
 
 - Nearly all the wrong marks that were read are second events of one cause, on a way that paths took only while routers converged. No path comes back there, so no rule on replies can clear them. That takes better grouping.
 - An event for the loops of a slow reroute's first seconds still ends while the reroute lasts, as in `bad-day.yaml` with seed 62001.
+- Twice the scorer credited a black hole on a detour to the link whose detour it was, and so took a true mark for a wrong one (seeds 200021 and 200059).
+- If a later change takes *all* of a round's paths elsewhere, the repair changes no reply, and the round stays open. `TestALinkIsSeenMendedThoughALaterChangeKeepsItsPathsAway` asks for just that. To pass it, the round would have to end before its repair, and so would every one whose detour fails.
+- A path counts as home only on its very route, so a balancer there keeps a deserted round open (seed 200025).
 - When a round ends still goes by the votes of six kinds of look, in `undo/looks.go` and `undo/home.go`.

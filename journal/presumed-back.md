@@ -15,7 +15,7 @@ In `bad-day.yaml` at full size, 6% of the core link's million paths were current
 | The [audit's](audit.md) bound | It holds however often it is read. 75 checks give 5%, and 375 give 1% |
 | Outcomes count in the order of the draw | Replies come before silences, so the first outcomes would flatter |
 | Paths that are stored on the detour are presumed too | They are 1% of a core link's and 7% of a depeering's, and each needs a trace |
-| Outages are left out | Their alerts [wait for each path](set-of-cut-paths.md#closing-a-large-outage), whose check asks its own destination |
+| An outage's checks go on until ten paths can be left | Its alert [waited for each path](set-of-cut-paths.md#closing-a-large-outage). It now closes once the bound, times all the round's paths, is under its rule's threshold. A customer's share of the bound would not do, since all that are left may be that customer's |
 
 ## Measured
 
@@ -30,6 +30,8 @@ In `eval`, by reading every sixteenth path's standing each 5 s. There is no scor
 That run's 6,375 checks missed 22 paths. Its depeering had 70% at 57 s, since it closed after 24 s and other events were still open on many of its paths.
 
 **A wrong first rule.** A path was presumed only if every suspicion on it dated from a round that had it. But any incident's undo suspects all detours, so a second event's end took the presumption from the first one's traced paths: 0.8% of the link's, which held it at 98.9%, and 7% of the depeering's.
+
+**Outages were left out at first,** since each path's check asks its own destination. But on real servers, with 40,000 paths at two vantage points of 50 probes a second, the alert still fired 220 s after a whole repair, with 9,717 checked. With the bound it closed after 126 s, of which 120 are its hold.
 
 ## What is left
 

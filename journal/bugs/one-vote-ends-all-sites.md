@@ -15,4 +15,7 @@ When the rest have been back for 20 s, the event is undone, and its stuck sites 
 
 **Tests.** `TestAFaultThatOutlastsItsNeighbourIsNeverWithoutAnOpenEvent` and `TestALinkThatFailsWithItsNeighbourOutlastsIt`.
 
+**The smaller part first.** Once sites could be [passed to another event](../roots.md), those that are mended while the greater part stays away became one too. It closes in the edit that makes it, or it would page for a fault that is over.
+`TestTheSmallerOfTwoLinksThatFailTogetherIsSeenMended` shows it. A part with under a tenth of the paths is not noticed, and nor is one that shares its sites with the rest, as on drawn seed 61111.
+
 **Left.** A site with under about 2% of the paths may get no look. A new pool has no traces of the sites, and parts none until it has. Their paths get an event 15 to 40 s after the closing, as before. [Figures](../undo-and-repair.md).
