@@ -163,7 +163,7 @@ func (s *spotCheck) draw(now route.Time) {
 		if !v.Wanted(d) || !v.Unchecked(d, now) {
 			continue
 		}
-		if hop, ttl := s.aim(v.Believed(d, nil)); ttl > 0 {
+		if hop, ttl := s.aim(scene.Path{V: v, Dest: d}); ttl > 0 {
 			x := &drawn{Path: scene.Path{V: v, Dest: d}, ttl: ttl, hop: hop}
 			s.waiting, s.pending = append(s.waiting, x), append(s.pending, x)
 			return
@@ -174,13 +174,17 @@ func (s *spotCheck) draw(now route.Time) {
 
 // aim returns the hop that shows a path to be on its route from before the round: one of its sites', or else one that others have left.
 // After an outage it is the last.
-func (s *spotCheck) aim(home route.Route) (route.Addr, int) {
+func (s *spotCheck) aim(o scene.Path) (route.Addr, int) {
+	home := o.V.Believed(o.Dest, nil)
 	if s.e.Cuts() && !home.Stop.Broken() {
 		return home.Last(), len(home.Hops)
 	}
-	sites := slices.SortedStableFunc(slices.Values(s.e.Sites()), func(a, b *scene.Site) int { return b.Moved*a.Paths - a.Moved*b.Paths })
+	// Paths had stayed at some sites, whose hop may be a balancer's, or on the detour too.
+	sites := slices.SortedStableFunc(slices.Values(s.e.Sites()), func(a, b *scene.Site) int {
+		return cmp.Or(cmp.Compare(min(a.First.Stayed, 1), min(b.First.Stayed, 1)), b.Moved-a.Moved)
+	})
 	for _, q := range sites {
-		if ttl := scene.Telling(q.Cell, home); ttl > 0 {
+		if ttl := scene.Telling(q.Cell, home); ttl > 0 && q.Cell.Admits(o.V.Name, s.p.Table.Addr(o.Dest), s.p.Atlas.Class(o.Dest).Origin) {
 			return home.At(ttl), ttl
 		}
 	}
@@ -189,7 +193,7 @@ func (s *spotCheck) aim(home route.Route) (route.Addr, int) {
 }
 
 func (s *spotCheck) ask(now route.Time, x *drawn, rate float64) {
-	const tries = 3
+	const tries = 8
 	v := x.V
 	switch {
 	case v.Offline() || !v.Wanted(x.Dest):
@@ -202,13 +206,17 @@ func (s *spotCheck) ask(now route.Time, x *drawn, rate float64) {
 	ttl := uint8(x.ttl)
 	v.Urge(spend.CheckTask(x.Dest, spend.TTLs{ttl, ttl}, probe.Verify, func(now route.Time, f *shard.Finding) {
 		if f != nil {
-			x.tries++
+			// Only a hop of the detour shows it away. Any other may be a balancer's second way, and silence a ration.
+			r := &f.Result
+			x.back = r.Hop == x.hop && r.Manner != probe.Refused
+			if x.tries++; !r.Hop.Answers() {
+				x.tries++ // it has had two probes
+			}
+			x.done = x.back || x.tries >= tries || s.e.TimesJoined(r.Hop) > s.e.TimesLeft(r.Hop)
 		}
-		if f == nil || !f.Result.Hop.Answers() && x.tries < tries {
+		if !x.done {
 			s.waiting = append(s.waiting, x)
-			return
 		}
-		x.done, x.back = true, f.Result.Hop == x.hop && f.Result.Manner != probe.Refused
 	}))
 }
 
