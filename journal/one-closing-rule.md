@@ -36,7 +36,14 @@ Three changes are to *when* a round ends. None was measured alone.
 | Undo seen within 20 s, of 160 | 86 | 84 | 88 | 96 |
 | Repairs seen | 153 | 156 | 151 | 150 |
 
-Eight drawn runs, most of them picked for a wrong mark (61079, 61083, 61087, 61095, 61099, 61111, 61115 and 61127), went from 7 wrong marks to 1 and from 6 late closings to 2, between the first column's build and the last's. Neither had a false undo. These too were read while tuning, and no fresh seeds were run.
+Eight drawn runs, most of them picked for a wrong mark (61079, 61083, 61087, 61095, 61099, 61111, 61115 and 61127), went from 7 wrong marks to 1 and from 6 late closings to 2, between the first column's build and the last's. Neither had a false undo. These too were read while tuning.
+
+| 30 fresh runs, from 230000 | `false_undone` | `false_unseen` | `late_closings` | Repairs seen, of 120 | Undo seen within 20 s |
+|---|---|---|---|---|---|
+| `d2581d1a` | 1 | 8 | 1 | 116 | 59 |
+| All, with what landed meanwhile | 0 | 2 | 1 | 116 | 71 |
+
+`failover.yaml` with seed 74104, in `eval` at full size, had no false undo and no wrong mark.
 
 At full size, on `bad-day.yaml` with seed 62001, the link's repair was seen after 3.5 s against 7, and the shift's after 23 s, where it had not been by the end. That run lasted 200 s in place of 165. It had two wrong marks and one false undo, against one and none, all for second events of one cause.
 

@@ -10,6 +10,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - A prober that stops sending, and falls silent just before it would say so, keeps current routes for up to 10 s.
 
 **Events**
+- On FRR, an undo left 10,844 paths suspected at a vantage point that its event had never moved, and 0.4% were current a minute later. Their routes had been discovered just before the event, which is probably why.
 - On FRR, a core reroute of 21,688 paths was undone but for one /21, which had 960 of them. No event had those 150 s later, in 3 runs of 3, and before the closing rule too. None was served as current or presumed back. Three stories with as small a share left do get an event, so the cause is not known. Only leftovers that are cut off are counted when a roll call finds no cell.
 - On FRR, an outage of 10,896 paths was routed round after 15 s. Its alert had no update for 200 s, and 2,329 of its paths made a second event.
 - An alert for one dark path was told as a core link's earlier reroute, and named an unrelated reroute as "also part of this outage".

@@ -31,6 +31,11 @@ That run's 6,375 checks missed 22 paths. Its depeering had 70% at 57 s, since it
 
 **A wrong first rule.** A path was presumed only if every suspicion on it dated from a round that had it. But any incident's undo suspects all detours, so a second event's end took the presumption from the first one's traced paths: 0.8% of the link's, which held it at 98.9%, and 7% of the depeering's.
 
+**Silence at the mended router.** On `failover.yaml` with seed 74104, a link of 2.9 million paths, nothing was presumed 55 s after the repair. Its router rations its replies, and a tenth of the checks missed with six probes. A wrong guess was a per-packet balancer: of 736 unanswered or differing checks in the next run, 728 were silent.
+With eight probes, the newer cap and no failovers, 13 of 1,943 missed, and half the paths were presumed after 35 s, when that run ended. Sixteen probes were not run at full size. The black hole beside it had 95% after 29 s.
+
+**A second wrong rule.** Any reply took the presumption from a route that had been measured about when the round began, as it might be the detour. On real routers all had just been discovered, and 6,100 of 21,688 paths lost it to a probe that agreed. Only a route that has changed now does.
+
 **Outages were left out at first,** since each path's check asks its own destination. But on real servers, with 40,000 paths at two vantage points of 50 probes a second, the alert still fired 220 s after a whole repair, with 9,717 checked. With the bound it closed after 126 s, of which 120 are its hold.
 
 ## What is left

@@ -193,7 +193,7 @@ func (s *spotCheck) aim(o scene.Path) (route.Addr, int) {
 }
 
 func (s *spotCheck) ask(now route.Time, x *drawn, rate float64) {
-	const tries = 8
+	const tries = 16
 	v := x.V
 	switch {
 	case v.Offline() || !v.Wanted(x.Dest):

@@ -111,10 +111,10 @@ func (v *VantagePoint) Unchecked(d routeset.Dest, now route.Time) bool {
 	during := func(t route.Time) bool {
 		return slices.ContainsFunc(rounds, func(h *homecoming) bool { return h.began.Add(-traceSpan) <= t && t <= h.closed.Add(traceSpan) })
 	}
-	// A route that was traced meanwhile may be the detour, and then a reply that agrees with it is no good sign.
+	// A route that has changed may be the detour, and then a reply that agrees with it is no good sign.
 	closed := rounds[len(rounds)-1].closed
 	measured, checked := v.Routes.Times(d)
-	if measured > closed || during(measured) && checked > closed {
+	if v.ChangedLately(d) && (measured > closed || during(measured) && checked > closed) {
 		return false
 	}
 	// Any incident's undo suspects a detour, in no round's name.

@@ -18,8 +18,9 @@ func TestAPathIsPresumedBackUntilItsOwnProbeSpeaks(t *testing.T) {
 	for _, d := range dests {
 		routes = append(routes, "A B C "+d)
 	}
-	f.load("vp", routes...)
+	f.load("vp", routes[1:]...)
 	f.apply(Entry{Now: second(300)})
+	f.loadAt(298, "vp", routes[0]) // so late that only its history says that it is no detour
 	f.update(EventUpdate{ID: 1, Round: 1, Left: reached("B").Hops, Moves: []Move{f.moves(ledger.InferredChanged, strings.Join(dests, " "))}})
 	f.undo(1, 1, 360)
 	presumed := func() (names []string) {
@@ -37,6 +38,7 @@ func TestAPathIsPresumedBackUntilItsOwnProbeSpeaks(t *testing.T) {
 	f.decide(Decisions{Presume: []Presume{word}})
 	f.restart()
 	f.want(presumed(), "[x y z]")
+	f.check("x", 1, "A", 362)
 	f.check("y", 2, "B", 362)
 	f.check("z", 2, "D", 362)
 	f.want(presumed(), "[x]")
