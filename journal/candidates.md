@@ -72,14 +72,32 @@ Both false changes were paths behind per-packet balancers that had passed a burs
 On the chosen seeds `late_closings` fell from 13 to 7, and `false_complete` rose from 0 to 1: a black hole whose paths its neighbour reported.
 Ranks, kept mismatches and claims were not measured one by one. Each needs the others, since a mismatch that is neither traced nor taken adds nothing.
 
-Before this work, a router down, a new link and a changed weight were run together with 50 vantage points and 250,000 destinations. Five of six were reached, on seeds 63001 and 63002, and under 1% of any was at no site.
+## Larger networks
+
+Both comparisons are against `d2581d1a`, so they have the other changes to the planner too.
+
+A router down, a new link and a changed weight ran together, with 50 vantage points and 250,000 destinations, on seeds 63001 and 63002. Five of six were reached before, and all six with `655bf21d` and the rule on balancers.
+The changed weights were detected after 11.5 and 15 s, against 5.5 and 4.5. `false_changed` went from 0 to 1, and CPU seconds from 468 to 590.
+
+`bad-day.yaml` ran once, on seed 62001, at `bbbcbcd2`. That is before events were grouped by their roots. **It was no better, and the shift was much worse.**
+
+| | Before | After |
+|---|---|---|
+| Reached, of 5 | 3 | 3 |
+| De-peering: `reach_s`; paths at no site | 51.5; 403 | 17; 244 |
+| Shift: recall and precision | 0.988, 0.998 | 0.916, 0.809 |
+| Peering: recall and precision | 0.989, 0.999 | 0.982, 0.993 |
+| `false_events`; `false_changed` | 1; 15 | 0; 12 |
+
+Between 45 and 60 s the shift came to report some 44,000 paths of another event, nine in ten by inference. Whether this work caused that is not known.
+The run took 90 core-minutes and 18 GiB under a soft limit of 17, on a busy machine. Much of that time may have been collection, which was not measured.
 
 ## What failed, and wrong guesses
 
 - **Tracing strays first.** A trace finds one path for some twelve probes. It starved the samples, and their losses grew by as much as those at no site fell.
 - **Letting every like cell join.** It halved the duplicates, and swallowed whole events that began in the same AS. The losses to another event more than doubled.
 - **Counting a check at all three levels.** A rank then gave up after six misses, which one with a third of its paths moved often has.
-- **Listing 32 seconds of candidates, at 24 bytes each.** A run at full size grew to 18 GiB, and was stopped after 86 of its 165 s. It is now 8 seconds, at four bytes.
+- **Listing 32 seconds of candidates, at 24 bytes each.** A run at full size grew to 18 GiB, and was stopped after 86 of its 165 s. It is now 8 seconds, at four bytes. The next run reached 18 GiB too, so that was not the whole cause.
 - **Estimating the missing paths from the audit.** One stale import in a thin sample stands for thousands: 44,998 where 283 were missing. The ranks' own counts are used instead.
 - **We expected the paths at no site to matter at full size.** In five runs of `bad-day.yaml` before this work they were at most 0.2% of any event that was shown.
 
