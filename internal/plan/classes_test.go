@@ -38,6 +38,15 @@ func TestAShardUsesTheClassesThatAnotherHasSeen(t *testing.T) {
 			})
 		})
 	}
+	t.Run("when a new leader gathers the site first", func(t *testing.T) {
+		play(t, setup{layout: layout, dests: 6000, budget: 50, shards: 2}, func(w *world) {
+			w.run(warmUp)
+			w.reroute(moves, "w1 w2", "d1 d2")
+			id := w.awaitEvent(20*second, 1)
+			w.elect()
+			w.awaitReach(40*second, id, moves)
+		})
+	})
 }
 
 // Each origin needs a sample. The new way begins with a silent hop, so each is asked where it had a hop of its own,

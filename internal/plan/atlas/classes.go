@@ -87,6 +87,9 @@ func (a *Atlas) Refine(pooled *alike.Sorting, pause func()) bool {
 	return true
 }
 
+// Pooled reports whether the classes follow all shards' sorting.
+func (a *Atlas) Pooled() bool { return a.pooled != nil }
+
 func (a *Atlas) divide(pause func()) {
 	parts := make([][2]uint8, len(a.class))
 	a.spell(a.own, func(d routeset.Dest, part uint8) { parts[d][0] = part }, pause)

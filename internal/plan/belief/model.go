@@ -115,7 +115,9 @@ type Model struct {
 	sources map[Source]*Count
 	cells   map[cellKey]Count
 	sampled map[atlas.Origin]bool
-	log     []entry
+	// first and log are all that it has counted.
+	first Count
+	log   []entry
 	// judged holds the chance of each standing, as of a version.
 	judged   map[key]float64
 	judgedAt int
@@ -142,7 +144,7 @@ func newRecord(first Count) record {
 func New(word *Word, first Count) *Model {
 	return &Model{
 		word: word, version: 1, rows: map[rowKey]*Row{}, legs: map[Leg]*leg{}, sources: map[Source]*Count{}, cells: map[cellKey]Count{},
-		sampled: map[atlas.Origin]bool{}, judged: map[key]float64{}, record: newRecord(first),
+		sampled: map[atlas.Origin]bool{}, judged: map[key]float64{}, first: first, record: newRecord(first),
 	}
 }
 

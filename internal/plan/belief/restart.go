@@ -49,17 +49,10 @@ func (m *Model) Converged(found route.Time) route.Time {
 
 // Restart forgets the stays up to a time, and the rates of that time.
 func (m *Model) Restart(until route.Time) {
-	m.version++
-	m.record = newRecord(Count{})
-	for _, l := range m.legs {
-		*l = leg{}
-	}
-	for _, s := range m.sources {
-		*s = Count{}
-	}
-	clear(m.cells)
+	m.first = Count{}
+	m.reset()
 	m.log = slices.DeleteFunc(m.log, func(e entry) bool { return e.At <= until && !e.Moved })
-	for _, e := range m.log {
+	for i, e := range m.log {
 		if e.At > until {
 			m.count(e)
 			continue
@@ -67,8 +60,33 @@ func (m *Model) Restart(until route.Time) {
 		// An early move speaks for its own cells. Of its leg and its source it shows only that some paths move.
 		e.Row.leg.Moved, e.Row.source.Moved = max(e.Row.leg.Moved, 1), max(e.Row.source.Moved, 1)
 		m.mark(e.Sample)
+		m.log[i].Fair = false
 	}
 	m.word.forgetStays(until)
+}
+
+// Reclass counts the samples again, for a new word and by other classes.
+func (m *Model) Reclass(word *Word, classOf func(routeset.Dest) atlas.Class) {
+	log := m.log
+	m.word, m.log = word, nil
+	m.reset()
+	for _, e := range log {
+		e.Class = classOf(e.Dest)
+		m.Add(e.Sample)
+	}
+}
+
+// reset empties the counts in place, since rows point at them.
+func (m *Model) reset() {
+	m.version++
+	m.record = newRecord(m.first)
+	for _, l := range m.legs {
+		*l = leg{}
+	}
+	for _, s := range m.sources {
+		*s = Count{}
+	}
+	clear(m.cells)
 }
 
 // forgetStays forgets those up to a time, at whichever site they were.

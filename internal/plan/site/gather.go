@@ -224,6 +224,7 @@ func (g *gathering) part(a *Holding) *Part {
 	t := q.newPart(a)
 	t.Dests, t.marks, t.groupOf, t.next = make([]routeset.Dest, n), make([]mark, n), make([]int32, n), make([]int32, n)
 	t.guests, t.stride, t.cursor = g.guests, watch.Stride(n), p.rng.IntN(n)
+	t.coarse = !p.Atlas.Pooled()
 	type key struct {
 		way
 		alike routeset.Dest

@@ -105,6 +105,7 @@ func (q *Inquiry) step(now route.Time) {
 	}
 	clear(q.books)
 	q.movers = nil
+	q.regroup()
 	q.shed(now)
 	every := max(150*time.Millisecond, time.Duration(q.groups)*q.leisure(), min(now.Sub(max(q.Seen, q.Restarted))/100, 5*time.Second))
 	since := now.Sub(q.assessed)

@@ -66,5 +66,11 @@ func (g *gathering) enlarge(a *Holding, old *Part) *Part {
 	}
 	t.offHop, t.guests, t.refused, t.passedOn = *old.offHop.Clone(), *old.guests.Clone(), *old.refused.Clone(), old.passedOn
 	t.restate()
+	for k, s := range q.stays {
+		if s.Part == old {
+			j, _ := t.find(old.Dests[s.member])
+			q.stays[k].Part, q.stays[k].member = t, j
+		}
+	}
 	return t
 }

@@ -31,6 +31,9 @@ type Part struct {
 	next   []int32
 	groups []group
 
+	// coarse says that its groups are by the shard's own classes.
+	coarse bool
+
 	// doubts counts the members that were unsure when it was last restated.
 	doubts int
 	// offHop are the members that the site's own TTL has shown to have moved, so that it can show their return.

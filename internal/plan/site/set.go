@@ -37,6 +37,8 @@ type Set struct {
 	refreshed route.Time
 	// wrong is the errors to be expected at all the sites.
 	wrong float64
+	// pooled says that the word has the classes of all shards.
+	pooled bool
 	// concluded says that none is being sampled any more.
 	concluded bool
 }
@@ -60,7 +62,7 @@ type Holding struct {
 
 // Open begins the work for a report.
 func (p *Sampler) Open(r *report.Report) *Set {
-	p.sets[r.Footprint] = &Set{Report: r, p: p, word: p.newWord(), asked: map[atlas.Origin]route.Time{}}
+	p.sets[r.Footprint] = &Set{Report: r, p: p, word: p.newWord(), pooled: p.Atlas.Pooled(), asked: map[atlas.Origin]route.Time{}}
 	return p.sets[r.Footprint]
 }
 
@@ -120,6 +122,7 @@ func (e *Set) AbsorbSites(from *Set) {
 
 // Step moves every site on.
 func (e *Set) Step(now route.Time) {
+	e.reclass()
 	if e.wrong = 0; now.Sub(e.refreshed) >= time.Second {
 		e.refreshed = now
 		e.word.Refresh()
