@@ -20,8 +20,8 @@ func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	for _, t := range a.parts {
 		if len(t.picks)+len(t.referred) > 0 {
 			u := pace.Idle
-			if t.presses() {
-				a.v.Press(now, t.isBacklog(now))
+			if len(t.picks) > 0 && t.presses() {
+				a.v.Press(now, t.isBacklog(now), float64(t.picks[0].worth)*t.yield.perProbe())
 				u = pace.Pressing
 			}
 			lanes = append(lanes, spend.Samples(t.sampleWorth, func() (spend.Task, bool) { return t.nextSample(now, u) }))

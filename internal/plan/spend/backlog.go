@@ -17,8 +17,8 @@ const (
 )
 
 type backlog struct {
-	// at is when the vantage point last had one.
-	at route.Time
+	// at is when the vantage point last had one, and rich when its samples were last worth more than any other work.
+	at, rich route.Time
 	// bursts and rechecks are the times until which their trickles are spent.
 	bursts, rechecks route.Time
 }
@@ -29,10 +29,14 @@ func (v *Prober) IsBacklog(groups int) bool { return groups > backlogSeconds*v.b
 // HasBacklog reports whether a site with that many has just pressed.
 func (v *Prober) HasBacklog(now route.Time) bool { return now.Sub(v.backlog.at) < time.Second }
 
-// Press says that a site needs all the samples that the vantage point can take.
-func (v *Prober) Press(now route.Time, isBacklog bool) {
+// Press says that a site needs all the samples that the vantage point can take, and how many paths the next is expected to put right.
+func (v *Prober) Press(now route.Time, isBacklog bool, worth float64) {
+	// The other searches find about one path in so many probes.
+	const searches = 1.0 / 16
 	if v.shares.pressed = now; isBacklog {
-		v.backlog.at = now
+		if v.backlog.at = now; worth > searches {
+			v.backlog.rich = now
+		}
 	}
 }
 

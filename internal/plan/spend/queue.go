@@ -2,6 +2,7 @@ package spend
 
 import (
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -43,7 +44,7 @@ func (v *Prober) joinQueue(now route.Time, lanes []Lane) []Lane {
 
 func (v *Prober) queueWeight(now route.Time, others []Lane) float64 {
 	switch {
-	case v.HasBacklog(now):
+	case now.Sub(v.backlog.rich) < time.Second:
 		// However many other lanes there are, they share what is left.
 		const times = 12
 		total := 1.0
