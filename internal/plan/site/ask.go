@@ -199,9 +199,6 @@ func (x *question) judge(now route.Time, f *shard.Finding) reading {
 			p.spend.Pacer.Silent(now, p.Router(x.moved))
 		}
 	}
-	if reply.Answers() && reply != expected && reply != r.Dest && (reply != x.moved || !first) {
-		q.throttle.Surprised(p.Router(reply))
-	}
 	foreign := x.Foreign(d)
 	switch {
 	case !reply.Answers() && q.Dark && r.Unanswered >= 2 && !foreign:

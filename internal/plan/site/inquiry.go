@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/belief"
-	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/route"
@@ -53,8 +52,6 @@ type Inquiry struct {
 	// stays are the sampled paths that stayed, in the order in which they are due to be asked again.
 	stays    []stay
 	rechecks belief.Count
-	// throttle paces its verifying checks, since the guess at who will answer a moved path can be wrong for millions.
-	throttle pace.Throttle
 	// The times until which its rates of rechecks, of audits and of traces for lessons are spent.
 	rechecked, audited, taught route.Time
 }

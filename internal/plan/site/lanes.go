@@ -114,14 +114,10 @@ func (t *Part) verify(now route.Time, i int32) (spend.Task, bool) {
 	if g.standing == inferredMoved && !fair {
 		aim = toVerify
 	}
-	if !q.throttle.Open(now, q.rate()) {
-		return spend.Task{}, false
-	}
 	x, ok := t.ask(now, i, aim, pace.Idle)
 	if !ok {
 		return spend.Task{}, false
 	}
-	q.throttle.Admit(now, q.rate())
 	return x.task(probe.Verify, fair, nil), true
 }
 
