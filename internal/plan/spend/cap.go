@@ -79,8 +79,8 @@ func (p *Spender) standIn(stored route.Addr) route.Addr { return cmp.Or(p.standI
 // bookCap counts a task's probes as its order is given.
 func (v *Prober) bookCap(now route.Time, t *Task) {
 	b := &t.Booking
-	if b.Hits == nil && b.Forecast == nil {
-		*b = v.likely(t)
+	if b.Hits == nil {
+		b.Hits = v.likely(t).Hits
 	}
 	b.foreseen, b.Hits = len(b.Hits), append(slices.Clip(b.Hits), b.Forecast.Hits()...)
 	v.p.charge(now, 1, b.Hits)
@@ -138,6 +138,18 @@ func (p *Spender) traceHits(f *shard.Finding, hits []pace.Hit) []pace.Hit {
 		}
 	}
 	return hits
+}
+
+// foresee holds some work to the cap by where its own probes have lately ended.
+func (p *Spender) foresee(now route.Time, f *pace.Forecast, next NextTask) NextTask {
+	return func() (Task, bool) {
+		if !p.Fits(now, pace.Pressing, Booking{Forecast: f}) {
+			return Task{}, false
+		}
+		t, ok := next()
+		t.Booking.Forecast = f
+		return t, ok
+	}
 }
 
 func (p *Spender) discovering(now route.Time) bool { return now.Sub(p.watchCap.discovering) <= JobLife }
