@@ -234,10 +234,13 @@ func (t *Part) openMember(g *group) (int32, bool) {
 		case t.v.IsBusy(d) && t.marks[i].open():
 			return 0, false
 		case t.marks[i] < silent && t.v.MayProbe(d):
-			if !t.Foreign(d) {
+			// Silence takes a probe less to believe where the destination answers, and loads no router.
+			if !t.Foreign(d) && (!t.q.Dark || t.v.Stored(d).Stop == route.Reached) {
 				return i, true
 			}
-			found = i
+			if found < 0 || !t.Foreign(d) {
+				found = i
+			}
 		case i == g.first && t.next[i] >= 0 && !t.marks[i].open():
 			// A settled head goes to the back of the queue, in effect: it is never needed again.
 			g.first = t.next[i]
