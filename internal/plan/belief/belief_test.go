@@ -197,3 +197,18 @@ func TestARestartKeepsTheStaysFromAfterTheLastThatMoved(t *testing.T) {
 		t.Error("a stay that was forgotten dates the next restart")
 	}
 }
+
+func TestMovesThatStaleImportsExplainAreNoise(t *testing.T) {
+	stray, narrow := newSite(1), newSite(1)
+	for origin := range 2000 {
+		p := path{origin % sources, origin % legs, origin}
+		stray.Add(belief.Sample{Row: stray.row(p), Class: p.class(), Moved: origin%211 == 0, Fair: true})
+		narrow.Add(belief.Sample{Row: narrow.row(p), Class: p.class(), Moved: origin%23 == 0, Fair: true})
+	}
+	if rate, noise := stray.Rate(), stray.Noise(); noise <= rate || noise > 0.02 {
+		t.Errorf("where %.4f have moved, chances under %.4f are noise", rate, noise)
+	}
+	if narrow.Noise() > 0 {
+		t.Errorf("one origin in 23 has moved, and chances under %.4f are noise", narrow.Noise())
+	}
+}

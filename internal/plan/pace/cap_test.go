@@ -57,3 +57,24 @@ func TestARouterRestsAfterProbesThatNobodyForesaw(t *testing.T) {
 		t.Error("probes that went elsewhere still count")
 	}
 }
+
+func TestAForecastNamesTheRoutersThatOrdersKeepMeeting(t *testing.T) {
+	var f pace.Forecast
+	busy := routetest.Addr("A")
+	for n := range 300 {
+		hit := pace.Hit{Router: route.Addr{1, byte(n), byte(n >> 8)}, Probes: 1}
+		if n%3 == 0 {
+			hit.Router = busy
+		}
+		f.Note([]pace.Hit{hit})
+	}
+	if hits := f.Hits(); len(hits) != 1 || hits[0].Router != busy || hits[0].Probes < 0.3 || hits[0].Probes > 0.37 {
+		t.Errorf("one router had every third probe, and the others one each: %v", hits)
+	}
+	for range 100 {
+		f.Note(nil)
+	}
+	if hits := f.Hits(); len(hits) > 0 {
+		t.Errorf("after a hundred orders that went as foreseen, it names %v", hits)
+	}
+}
