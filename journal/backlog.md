@@ -19,7 +19,7 @@ One notion covers it. A vantage point has a backlog while a pressing site has mo
 
 - **Swaps.** A check that shows another hop proves nothing until a burst of ten has ruled out a balancer. Where samples must be aimed beyond the branch, nearly each shows a swap of its own. Those tests now wait for the backlog's end. A site's first 16 do not, nor one that 32 paths wait for, since a balancer shows few swaps and each often.
 - **Trickles.** Rechecks, hurried looks, surveys and routine work get 3% each. An incident's first 20 s are spared, and so are its calm looks for returns.
-- **Worth.** Lanes had equal weights, so a site with a tenth of the errors took as many samples as the worst. A lane's weight now falls with the cube of its samples' worth beside the best.
+- **Worth.** Lanes had equal weights, so a site with a tenth of the errors took as many samples as the worst. A lane's weight fell with the cube of its samples' worth beside the best, until [one queue](one-sample-each.md) replaced that.
 - **Blocked picks** go to the back, and a sample whose deepest site's router is busy is asked at its own.
 - **A starved site** is assessed when its picks run out, even if younger events have taken the planner's slice.
 - **A second TTL.** Where the new route begins with a silent hop, a check's second try was the site's own TTL, which cannot answer a moved path. 15% of samples told nothing.
@@ -77,6 +77,8 @@ The second TTL cut the samples that told nothing from 15% to 3%. At 60 s of `shi
 - A test at 20 probes a second began to fail by a late closing, with no backlog near it. Forty looks had queued up, and each that found its path back queued a trace behind them. One trace now goes ahead. The closing still takes 37 s there, because a younger event's looks take the older one's share.
 
 ## What is left
+
+The one-sided samples, the restart, the stray site and the new leader have [since been mended](one-sample-each.md).
 
 - **Wrong sites at per-packet balancers** cost lone events more than sampling does: their looks and traces take a quarter of the busy vantage point's probes, and they get merged into the true event. A guess: `Fork.Gone` from a path that the event has moved ends the balancer for everyone. Bursts that relearn lost ways ran at 10 to 37 probes a second.
 - **Duplicates.** At 120 s another event reported 15,800 of the 21,400 paths that the largest lacked in `depeer` 62001, and 4,900 of 5,400 in `hole` 62002.

@@ -21,7 +21,7 @@ Three more were mended with them.
 - **A stray wide site** had 145 moves in 74,000 samples, and still pressed at every vantage point, since a chance of 0.002 on millions of paths is a large error. Where no more have moved than stale imports explain, a chance of under twice that rate now counts for nothing.
 - **A new leader's first sites** are grouped again when the pooled classes come, and their samples are counted anew.
 
-A sample of a likely path behind a silent new hop is now asked at the site's own TTL, so that it is fair.
+A sample of a likely path behind a silent new hop is now asked at the site's own TTL, so that it is fair. A black hole is sampled at a destination that answers, if its group has one, which saves a third probe.
 
 ## What it gains
 
@@ -43,6 +43,23 @@ The peering of 62006 is still missed. It has 250,000 paths at one vantage point,
 
 On 13 paired small seeds (61003 to 61055), 55 of 84 events were reached against 57, with 14 changing sides. The five that were read were lost to the search for sites or to grouping. `found_120` was 0.959 against 0.936, and `unmoved_peak_paths` 9,300 against 18,000.
 `false_unseen` was **6 against 3**. That build had no floor under the queue's weight.
+With that floor, and with the other changes of the same days, it was 62 of 90 against 58 on 14 seeds. `false_unseen` was **5 against 3**, `false_degradations` **3 against 1** and duplicates **60 against 44**. Whose those are is not known.
+
+### Each change by itself
+
+`--only shift` on 65001, cut down, with one change taken out of the whole. One run each, so the tail is mostly chance.
+
+| Without | `reach_s` | `reach95_s` |
+|---|---|---|
+| Nothing | 43 | 29.5 |
+| Awaiting an origin's first sample | 73.5 | 35.5 |
+| An origin's worth as a whole | Missed at 0.9898, with a duplicate | 30.5 |
+| The allowance for small events, and the yield | 46.5 | 30.5 |
+| The rule for sites on one route | 47.5 | 29.5 |
+| The queue's weight | **36.5** | 31 |
+
+A lone event has few other lanes, so the weight gains nothing there. On the bad day at full size, the shift's vantage point sent 161 samples a second from 20 to 40 s, against 79 with a fixed weight and no cap.
+Keeping late stays, and sampling a black hole at destinations that answer, were not measured apart.
 
 ## The bound
 
