@@ -70,6 +70,10 @@ Roll calls, triage and the watch are counted and never wait for the ledger. They
 
 In the third and fourth rows, and the last two, the run before has [the one queue](one-sample-each.md) too. All were before bursts from triage waited. On seed 62003, with them waiting, the busiest router had 1,707 in the first 99 s, half of it traces of the search for further sites.
 
+That search now waits too. On seed 62002 at full size the busiest router then had 1,603 against 3,357, and some router had over 1,000 in 8 of 143 seconds. **The aim of 1,000 is not met.**
+Those peaks are the search's traces and bursts, which go out from all shards in the second or two before the first of them is back. `verified_120` of the de-peering fell **from 0.86 to 0.40**, and its `reach_s` went from 7.5 to 10.5.
+Without the site's throttle, 311,000 paths under a cap of 50 were verified to 0.06 at 40 s against 0.04, where the bound is 0.52. One full router still stops a whole distance, and aiming from the far end is not built.
+
 ## Not chosen: holding back what would end at a refusing router
 
 In `TestAnEventsFirstSecondsKeepToTheHopCap` a router that all paths cross loses its route, under a cap of 20. We tried dropping each order that would pass a router which had lately refused a trace, unless the ledger had room.

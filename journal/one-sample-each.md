@@ -41,6 +41,9 @@ One run each of `bad-day.yaml`. Cells give `reach_s`, or else recall and precisi
 In the last row the shift was merged with another change of 400 destinations, as happens in some runs before this work too. The last full-size run also had [the cap](hop-cap.md#holding-events-to-it), two false events and four `false_changed`.
 The peering of 62006 is still missed. It has 250,000 paths at one vantage point, is first reported after 18 s, and got 16,800 samples. Half of what it lacks had a chance of 0.02 to 0.5 by the regression, and a seventh lay in impure groups.
 
+With all of it, and with the ranks of candidates, seed 62002 at full size reached its shift in 69.5 s against 107.5, with no wrong answer. **Its peering is still missed**, at 0.984 against 0.980.
+That has 80,000 paths at one vantage point behind a silent new hop. Of the 1,292 missed, 563 had no witness and a chance under 0.02, and 197 gave their own probes no usable reply.
+
 On 13 paired small seeds (61003 to 61055), 55 of 84 events were reached against 57, with 14 changing sides. The five that were read were lost to the search for sites or to grouping. `found_120` was 0.959 against 0.936, and `unmoved_peak_paths` 9,300 against 18,000.
 `false_unseen` was **6 against 3**. That build had no floor under the queue's weight.
 With that floor, and with the other changes of the same days, it was 62 of 90 against 58 on 14 seeds. `false_unseen` was **5 against 3**, `false_degradations` **3 against 1** and duplicates **60 against 44**. Whose those are is not known.
