@@ -26,6 +26,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - A size over the prober's own MTU is loaded without a warning, and its paths get no probe. A prober of 0.4.0 ignores a row's packets, and coverage does not say so.
 - A row with an address inside a listed prefix matches nothing unless that is the address probed. A watchlist in `lists` that does not fit is logged every second, and is no problem in `status`.
 - A listed path that goes dark while an earlier reroute is still open on it can join that event, so its own place is not named.
+- A host's reset passes for its last router's firewall's if that router's replies come back one hop longer. The TTL of the host's earlier echo replies would tell them apart, but is not kept.
 - **The way back** has no second half. Traces from both ends go dark alike whichever direction fails. A far prober would have to report the probes that it receives, and the pool to merge that into the event's place.
 
 **Delay**

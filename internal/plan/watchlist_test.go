@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"math/bits"
 	"net/netip"
 	"strings"
 	"testing"
@@ -125,15 +126,21 @@ func TestAStaleImportThatOutlivesAListedPathsFirstTraceIsNoEvent(t *testing.T) {
 	})
 }
 
-func TestAListedPathsTracesCarryNoHop(t *testing.T) {
+func TestAListedPathsTracesAskTheFirstHopsButSpareARationedOne(t *testing.T) {
 	play(t, setup{}, func(w *world) {
 		w.quotas[w.hop("w1")] = &quota{perSecond: 2}
 		w.list(10*second, 40)
 		w.run(warmUp + 30*second)
+		var spared probe.TTLSet
 		for _, o := range w.started {
-			if o.Purpose == probe.Watch && o.Kind == probe.Trace && (o.Spare != 0 || !o.Afresh.Has(1)) {
-				w.Fatalf("a trace may carry the first hops, or those in %b", o.Spare)
+			if o.Purpose == probe.Watch && o.Kind == probe.Trace {
+				if spared |= o.Spare; !o.Afresh.Has(1) {
+					w.Fatalf("a trace may carry the first hops")
+				}
 			}
+		}
+		if bits.OnesCount64(uint64(spared)) != 1 {
+			w.Errorf("the traces spared the hops in %b", spared)
 		}
 	})
 }

@@ -116,11 +116,11 @@ func (v *Beat) nextListed(now route.Time) (spend.Task, bool) {
 	return spend.Task{}, false
 }
 
-// shapeListed makes such a trace a turn, which asks every hop: a detour that rejoins would hide behind any that it carried.
-// It passes over only a router that has had a quarter of its cap from them, as the one before a large customer's addresses may.
+// shapeListed makes such a trace a turn, which asks the shared first hops too: a detour that rejoins would hide behind them.
+// Besides routers that are short of replies, it passes over one that has had a quarter of its cap from them, as the one before a large customer's addresses may.
 func (v *Beat) shapeListed(now route.Time, o *probe.Order) {
 	p := v.p
-	o.Turn, o.Spare = true, 0
+	o.Turn = true
 	o.Afresh.Add(1)
 	for ttl := 1; o.Known != nil && ttl <= len(o.Known.Hops); ttl++ {
 		hop := o.Known.At(ttl)
