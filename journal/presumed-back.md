@@ -32,7 +32,7 @@ That run's 6,375 checks missed 22 paths. Its depeering had 70% at 57 s, since it
 **A wrong first rule.** A path was presumed only if every suspicion on it dated from a round that had it. But any incident's undo suspects all detours, so a second event's end took the presumption from the first one's traced paths: 0.8% of the link's, which held it at 98.9%, and 7% of the depeering's.
 
 **Silence at the mended router.** On `failover.yaml` with seed 74104, a link of 2.9 million paths, nothing was presumed 55 s after the repair. Its router rations its replies, and a tenth of the checks missed with six probes. A wrong guess was a per-packet balancer: of 736 unanswered or differing checks in the next run, 728 were silent.
-With eight probes, the newer cap and no failovers, 13 of 1,943 missed, and half the paths were presumed after 35 s, when that run ended. Sixteen probes were not run at full size. The black hole beside it had 95% after 29 s.
+With eight probes, the newer cap and no failovers, 13 of 1,943 missed, and half the paths were presumed after 35 s, when that run ended. Sixteen probes were not run at full size. With 32 vantage points, and every router answering 50 probes a second, they gave 63% after 35 s and 85% after 60. The black hole beside it had 95% after 29 s.
 
 **A second wrong rule.** Any reply took the presumption from a route that had been measured about when the round began, as it might be the detour. On real routers all had just been discovered, and 6,100 of 21,688 paths lost it to a probe that agreed. Only a route that has changed now does.
 
@@ -41,5 +41,6 @@ With eight probes, the newer cap and no failovers, 13 of 1,943 missed, and half 
 ## What is left
 
 - The bound is for the time of the checks, and for a shard. Ten paths that are left behind among a million are presumed back with the rest, until their own check.
+- Behind a rationed router the chores take most of the replies that the random checks need. Holding them back until there is a bound was not tried.
 - A path that another open event may have moved is not presumed.
 - A round with under 64 paths in a shard gets no presumption there, so a small flap's routes are as often not current as before.
