@@ -40,6 +40,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Presuming paths back after an undo](presumed-back.md)
 - [Where a path was, after its event has gone](homes.md)
 - [What makes sites one cause](one-cause.md)
+- [One reading of a reply](one-reading.md)
 - [Roots, ripples and splits](roots.md)
 
 ## The model, which was built and not merged

@@ -80,7 +80,6 @@ The second TTL cut the samples that told nothing from 15% to 3%. At 60 s of `shi
 
 The one-sided samples, the restart, the stray site and the new leader have [since been mended](one-sample-each.md).
 
-- **Wrong sites at per-packet balancers** cost lone events more than sampling does: their looks and traces take a quarter of the busy vantage point's probes, and they get merged into the true event. A guess: `Fork.Gone` from a path that the event has moved ends the balancer for everyone. Bursts that relearn lost ways ran at 10 to 37 probes a second.
 - **Duplicates.** At 120 s another event reported 15,800 of the 21,400 paths that the largest lacked in `depeer` 62001, and 4,900 of 5,400 in `hole` 62002.
 - **A peering is shown only after 6 to 26 s**, and nothing is sampled until then.
 - **Behind a silent new hop, a sample of a likely path is one-sided**, so it is not fair, and such groups can stall just under the bar. The story of the backlog fails so on 1 seed of 12. [Asking those at the site's own TTL](backlog/own-ttl-when-likely.patch) passes all 12, and took a cut-down `peering` 62006 from 0.977 to 0.983. It has not run at full size.

@@ -94,9 +94,7 @@ Neither loss was traced.
 
 ## What is left
 
-- **Sites at sprayed hops** are the largest source of wrong answers. A roll call repeats its moved samples only if the change that led to it looked like a balancer's.
-  [Repeating them wherever some have stayed](one-cause/repeat-mixed-rolls.patch) took `false_changed` from 64 to 0 on 62003. It is not merged: on its first seed, `TestAShardUsesTheClassesThatAnotherHasSeen` then found its event 13 s late.
-  That story's calls take four samples of a hop that has lost 30%, and it fails on 6 of 32 runs without the patch and 8 with it. More first samples may mend both.
+- **Sites at sprayed hops** were the largest source of wrong answers, and [have been mended](one-reading.md). The first patch above repeated a roll call's moves wherever some paths had stayed.
 - **A restart keeps a class's one stale move, and drops its hundred stays.** That is the guess for the 139,000 on 62001. [The patch](one-cause/restart-forgets-stray-moves.patch) ran once, in a run that had no such site, so it is unproven.
 - **A new peering takes in other events' small sites**, by a border or hop that both have left (62003). A narrow site's keys are not yet held against the traffic.
 - **Duplicates have not fallen at full size.** Most are a de-peering's side effects: paths to the same origins that never crossed its border. Only the origin ties them.

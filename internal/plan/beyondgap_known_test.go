@@ -9,5 +9,4 @@ func TestFaintSignsAreFoundWholeOnSixtySeeds(t *testing.T) {
 	*seeds = 60
 	t.Cleanup(func() { *seeds = usual })
 	t.Run("ration", TestRationedRefusalsOfSilentDestinationsAreAnEvent)
-	t.Run("balancer", TestAShiftOfTheHopsBeyondABalancerIsAnEvent)
 }

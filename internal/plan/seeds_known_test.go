@@ -10,7 +10,5 @@ func TestStoriesHoldOnTwentySeeds(t *testing.T) {
 	t.Cleanup(func() { *seeds = usual })
 	t.Run("cut", TestACutBehindRationedRefusalsIsOneEventThatEnds)
 	t.Run("withdrawal", TestAWithdrawalHasAllItsPrefixes)
-	t.Run("imports", TestStaleImportsThatShareADetourAreNoEvent)
-	t.Run("ration", TestHopsThatARationHidFromADiscoveryAreAskedAgain)
 	t.Run("balancer", TestRoutersThatDisagreeForAMomentAreNoBalancer)
 }

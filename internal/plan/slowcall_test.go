@@ -45,3 +45,13 @@ func TestEveryBlackHoleThatIsFoundLateHasAllItsPaths(t *testing.T) {
 		newWorld(t, s).wantLateHoleWhole(5*second, 20*second)
 	}
 }
+
+// Half the paths past the router stay, so its cell needs steady samples. One shard must find them all, and is slow to ask.
+func TestABlackHoleAtOneVantagePointIsFoundByItsFirstRollCall(t *testing.T) {
+	play(t, setup{dests: 1000, budget: 40, shards: 3}, func(w *world) {
+		w.run(warmUp)
+		w.reroute(fromAms, "w1", "drop")
+		w.await(time.Minute, "a path is traced as cut off", func() bool { return w.changesSince(0) > 0 })
+		w.await(8*second, "a site is found", func() bool { return len(w.catalog.Events().All()) > 0 })
+	})
+}

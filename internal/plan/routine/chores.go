@@ -299,7 +299,7 @@ func (p *Routine) choreOf(now route.Time, v *Beat, d routeset.Dest) (spend.Task,
 		case f == nil:
 		case f.Verdict == shard.Confirmed && v.Question(d).TTLs != 0 && v.Question(d).TTLs != q.TTLs:
 			v.chores.doubted = slices.Insert(v.chores.doubted, 0, d)
-		case f.Result.Belies(r), f.Verdict != shard.Confirmed && !v.Forks().Explain(r, ttl, f.Result.Hop):
+		case f.Result.Belies(r), f.Verdict != shard.Confirmed && !p.evidence.OtherWay(r, f):
 			if !f.Result.Hop.Answers() && !r.Refuses(ttl) { // refusals have a ration of their own
 				p.spend.Pacer.Silent(now, p.Router(r.Expect(ttl)))
 			}

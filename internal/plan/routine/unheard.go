@@ -105,7 +105,8 @@ func (p *Routine) askUnheard(now route.Time, v *Beat, d routeset.Dest, hops []ro
 	for _, hop := range hops {
 		likely := hop.Hops[0]
 		u.promising = u.promising || u.tallies[likely].heard > 1
-		if p.rng.IntN(u.tallies[likely].oneIn()) != 0 || !v.MayProbe(d) || !p.spend.Book(now, pace.Idle, p.spend.EvenRate()/2, hop.Hops...) {
+		// It books further ahead than the watch, which would take every reply that a router has to spare.
+		if p.rng.IntN(u.tallies[likely].oneIn()) != 0 || !v.MayProbe(d) || !p.spend.Book(now, 2*pace.Idle, p.spend.EvenRate()/2, hop.Hops...) {
 			continue
 		}
 		t := spend.TraceTask(d, hop.TTL, probe.Routes)

@@ -192,6 +192,11 @@ func (x *question) judge(now route.Time, f *shard.Finding) reading {
 		return unread
 	}
 	expected, first := x.was.Expect(ttl), ttl == int(x.ttls[0])
+	// No ration silences a destination. The path may be cut off by something else, which the watch leaves to this site to notice.
+	if !q.Dark && !reply.Answers() && x.was.Stop == route.Reached && ttl >= len(x.was.Hops) {
+		x.v.TraceSoon(now, spend.Suspect{Dest: d}, q.Cell.Hop)
+		return unread
+	}
 	if r.Unanswered > 0 && (!q.Dark || reply.Answers()) && x.was.At(x.own).Answers() {
 		if reply == expected || x.chance(x.member) < 0.5 && !reply.Answers() {
 			p.spend.Pacer.Silent(now, p.Router(x.was.At(int(x.ttls[0]))))
@@ -215,7 +220,7 @@ func (x *question) judge(now route.Time, f *shard.Finding) reading {
 	case ttl == x.own && !q.failed() && x.ownStays > 0 && x.v.Forks().Varies(x.was, ttl) && x.v.Forks().Has(reply) && q.familiarity(reply) < typical:
 		// A balancer's other way is no move, if the vantage point still has this one.
 		return inPlace
-	case reply == expected || x.v.Forks().Explain(x.was, ttl, reply):
+	case reply == expected || p.evidence.OtherWay(x.was, f):
 		return unread
 	}
 	k := ttl - x.hop - nearest

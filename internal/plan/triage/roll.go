@@ -141,6 +141,11 @@ func (p *Triage) countTraced(r *roll, i, doubted int) {
 		return
 	}
 	got.Paths, got.Count.Moved = got.Paths+n, int32(min(n, term.RollDraw))
+	for _, o := range term.Newest(traced, term.RollDraw) {
+		if len(o.Zones) > 0 && o.Uncorroborated(o.Zones[0]) {
+			got.Lone++
+		}
+	}
 	// They take the place of the first samples.
 	for _, o := range term.Newest(traced, repeated) {
 		if ttl := scene.Telling(cell, o.Old); ttl > 0 && o.New.Expect(ttl) != o.Old.Expect(ttl) {
@@ -234,7 +239,13 @@ func (p *Triage) countSample(r *roll, i int, o scene.Path, was route.Route, ttl 
 		if !answered && p.State.Follows(roster.SecondVersion) {
 			got.Silent++
 		}
-		if got.Count.Moved <= repeated {
+		switch {
+		case got.Count.Moved > repeated:
+		case !answered && was.Stop == route.Reached:
+			// It has been silent three times, and a destination has no ration. Two more silences would outlast the call.
+			got.Steady += 2
+			o.V.TraceLater(spend.Suspect{Dest: o.Dest}) // the shard keeps no doubt of a silence
+		default:
 			state.unrepeated = append(state.unrepeated, s)
 		}
 	case answered && (s.ttl == ttl || c.Dark() || s.ttl == ttl+1 && bypassed(c, cell)):

@@ -87,6 +87,7 @@ func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 		p.undo.Echo(c.Change, e)
 		return
 	}
+	p.resumeCut(c)
 	c.Plain = len(v.Formers(c.Dest)) == 0
 	by := p.undo.Returned(now, c.Change)
 	if by != nil && len(c.Zones) == 0 {
@@ -150,6 +151,20 @@ func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 		p.news = append(p.news, c)
 	}
 	p.at(v).loose = append(p.at(v).loose, c)
+}
+
+// resumeCut has a change that only moves a fresh cut start from the route before that, if no event has taken the first.
+// A trace that meets a failure half way ends too late.
+func (p *Triage) resumeCut(c *looseChange) {
+	if !c.Old.Stop.Broken() || !c.New.Stop.Broken() {
+		return
+	}
+	for _, o := range slices.Backward(p.at(c.V).loose) {
+		if o.Dest == c.Dest && !o.Taken && !o.Decided && o.New.Equal(c.Old) {
+			c.Old, c.Imported = o.Old, o.Imported
+			return
+		}
+	}
 }
 
 // healing returns the event, if any, that cut a path short, or broke its route while routers converged. The change is then the rest
