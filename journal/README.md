@@ -18,6 +18,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [What real routers taught the planner](real-routers.md)
 - [A share for every kind of work](shares.md)
 - [A backlog of samples](backlog.md)
+- [One queue, and one sample for each origin](one-sample-each.md)
 - [What one vantage point learns, all use](pooled-classes.md)
 - [The paths at no site](candidates.md)
 - [The audit](audit.md)
@@ -25,7 +26,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Whether a fault is at a place](places.md)
 - [Predicting a moved path's new route](predicted-routes.md)
 - [Hints from the routers](router-feeds.md)
-- [Holding discovery to the cap](hop-cap.md)
+- [Holding probes to the cap](hop-cap.md)
 - [Discovering routes from nothing](discovery.md). Partly replaced by [measuring every hop](bugs/k025-discovery-carries-hops.md).
 - [Discovering a path for a few probes](sketches.md)
 - [Figures of earlier builds](earlier-figures.md)
