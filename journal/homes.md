@@ -102,10 +102,20 @@ One story also showed an event of loops whose hosts had not been polled yet, sin
 
 On 29 small drawn seeds from 61003, two runs had four wrong old routes. One was the cut above. In the other three, part of an earlier failure was found 44 s late, and 12 s after the round whose paths it had already moved.
 Doubting old routes at the hops of events that begin up to 30 s later should mend those. It was not built, since every failure of a detour would then make the first event's old routes predictions.
-The one `wrong_current`, on seed 61079, was a trace of 3.4 s that began before another event's repair moved its path. By reading, the scorer dates it by its end alone.
+
+The one `wrong_current`, on seed 61079, was first put down to the scorer. That was wrong: it came again on another path, in the same shape.
+A check at TTL 13 draws a rationed refusal. The trace that follows ends with that refusal at TTL 12, and so lacks the true hop there, and the route is current at once.
+By reading, the prober puts a remembered refusal straight after the last hop that answered. It is not mended.
+
+| 21 of those seeds, 140 events | `wrong_old_routes` | `wrong_current` | `repair_events` | `false_events` | `false_changed` | Reached |
+|---|---|---|---|---|---|---|
+| d2581d1a | 4 | 1 | 2 | 0 | 0 | 97 |
+| 503e7273 | 0 | 1 | 0 | 1 | 2 | 103 |
+
+The second row has every change of that time, and any change redraws the runs. The three old routes and the repair events may have gone by chance.
 
 ## At full size
 
-`bad-day.yaml` with seed 62002 scored the same in every figure with the first five changes as without.
+`bad-day.yaml` with seed 62002 scored the same in every figure with the changes to former routes, settling, imports and first refusals as without.
 With the rest, seed 65001 reached two events of five, where an earlier planner had reached four: a part of the peering was merged into the shift. The same commit without them does the same, path for path, in the 66 s that it was run.
 That run also had three repair events, against one. They come after those 66 s, so their cause is not known.

@@ -38,6 +38,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - Seen once, and not tried again: a spurious "cut off" gap of 8 s, and an estimate of discovery's time that ignores rations.
 
 **Events, in simulation**
+- On drawn seed 61079, a route behind a rationed refusal [lacks its last hop but one](homes.md#old-routes-that-are-still-wrong), and is served as current.
 - A prober on drawn seed 2219 takes its IPv6 side for cut off. Whether it truly is was not checked.
 - On seed 2 of `TestAHoleBehindAnAddedHopLeavesNoEventOpen`, one path's return is taken for a move, and its true route is still not current 100 s later.
 - A partial return can make two or three events where one would do, or a second round though nothing failed.
