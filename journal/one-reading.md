@@ -63,6 +63,7 @@ Such a cell now opens no event, though it may join one. A wide cell needs half. 
 | All the above | 230 | 6 | 23 | 2 | 0 |
 | And this | 36 | 3 | 21 | 1 | 1 |
 
+With later changes to grouping and sampling, 4 of 78 seeds had a false event, which is no better than before.
 So it spares probes, and hardly an event. Those that are shown are mostly a link that only imports ever had, and which looks just like one that failed before it was first probed.
 
 ## A black hole at one vantage point
