@@ -49,7 +49,7 @@ It took three tries. The counts are of 75 s with 400 vantage points, 20,000 dest
 |---|---|---|---|
 | Any change from a probed route is sighted so at once | 57 | 3 | A balancer's other way was an event whenever the roll call had, rightly, found nothing |
 | It waits, and is asked ten times | 55 | 1 | Nearly all were stale imports, which the scorer lets pass. A first trace that lacks the stale hop makes the route count as probed, and the second corrects it |
-| **The path's own traces must have heard a hop that it left** | [Below](#measured) | | A new leader has to take that on trust for one interval |
+| **The path's own traces must have heard a hop that it left** | Not run at this size | | A new leader has to take that on trust for one interval |
 
 ## Other packets
 
@@ -74,3 +74,13 @@ On FRR, among 54,000 paths at 54 probes a second, with 63 listed and the server 
 
 `core-link.yaml` at full size (seed 2, one run), with 125 destinations on 30 s, which is 50,000 paths and 28% of each budget. [The patch](watchlist-eval.patch) lists them and counts their traces.
 Every 30 s window, taken each second, had a trace of all 50,000, and the longest gap was 27.7 s. The event had 99.8% of its 2.8 million paths after 5 s.
+
+| One run each | No list (171a2dcd) | With it (171a2dcd) | With it, 06:12 on a later main |
+|---|---|---|---|
+| Reach, s | 3.0 | 4.5 | 2.5 |
+| `false_events` | 1 | 6 | 1 |
+| `false_changed` | 23 | 26 | 1 |
+| `icmp_dropped` | 376,162 | 638,799 | 597,303 |
+| `max_probes_per_router` | 2,309 | 2,476 | 2,005 |
+
+The last still asked rationed routers, kept every window too, and has no run without the list beside it. **Its share of right routes fell from 0.98 at 90 s to 0.65 at 120 s and 0.17 at 180 s,** by wrong predictions. Whether the list or other changes did that is not known.
