@@ -93,7 +93,7 @@ Each was seen on real programs, but has no script that repeats it, or was not fo
 - A reply from after a repair was the proof for a second event (4 of 6).
 - With a failover every 8 s, a black hole often makes no event until the failovers stop, though it [pages](set-of-cut-paths.md). After one of 30 s, at a budget of 30, some true routes were still `suspected` 100 s later.
 - Two story tests pass on their two seeds and [fail on others](dividing-the-planner.md#a-random-stream-for-each-part-not-landed): a large site that is still in use passes for failed (5 of 40), and a path that stays cut off between two events gets the cut as its old route (1 of 30).
-- `eval` can count `unaccounted_paths` where none was dropped, as it did on drawn seed 61079: [the scorer takes a late refusal for a change](bugs/audit-counts-late-refusal.md). A patch awaits review. [Grouping has more leads](one-cause.md#what-is-left).
+- [Grouping has more leads](one-cause.md#what-is-left).
 - One handover to a standby took 26 s, while servers were paused.
 - When IPv6 went wholly silent and its targets had never answered, there was an event and no problem in `status` (once).
 - A restore with 0.3.0 drops later pauses and lower budgets.

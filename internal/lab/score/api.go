@@ -304,6 +304,7 @@ func (p *overAPI) History(ctx context.Context, vp int, since route.Time) ([]Chan
 			change := Change{
 				Dest: p.destOf[c.GetDestination()], At: timeOf(c.GetRoute().GetMeasuredAt()), New: *routeOf(c.GetRoute()),
 				Decided: c.GetFate() != api.Fate_FATE_PENDING,
+				Detail:  len(c.GetZones()) == 0 && c.GetFate() == api.Fate_FATE_UNSPECIFIED,
 			}
 			if old := routeOf(c.GetPrevious()); old != nil {
 				change.Old = *old

@@ -110,6 +110,8 @@ type Change struct {
 	// Decided says that the product has ruled on the change's zones, and Event is where it put them, if anywhere.
 	Decided bool
 	Event   event.ID
+	// Detail says that the product served the step as no change: with no zones and no fate.
+	Detail bool
 }
 
 // of returns the paths in a state, never nil.

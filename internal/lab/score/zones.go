@@ -218,6 +218,9 @@ func (a *audit) find(vp int, history []Change) findings {
 
 // left returns the hops that a path must cross to intersect one of the change's zones.
 func (c Change) left() []route.Addr {
+	if c.Detail && route.LacksRefusal(c.Old, c.New) {
+		return nil // the path is cut where it was, and a rationed refusal has come at last
+	}
 	var hops []route.Addr
 	for _, zone := range route.Diff(c.Old, c.New) {
 		hops = append(hops, zone.Left()...)
