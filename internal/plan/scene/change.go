@@ -85,8 +85,10 @@ func (c *Change) Uncorroborated(z route.Zone) bool {
 	return c.Imported && !c.New.Stop.Broken() && c.V.Unattested(c.Dest, z)
 }
 
-// SameCut reports whether two routes differ only in that one lacks the other's refusal.
-func SameCut(a, b route.Route) bool { return route.LacksRefusal(a, b) || route.LacksRefusal(b, a) }
+// SameCut reports whether two routes differ only in that one lacks the other's refusal, or has it a hop sooner from the same router.
+func SameCut(a, b route.Route) bool {
+	return a.Stop == route.Unreachable && refusedOnce(a).Equal(refusedOnce(b)) || route.LacksRefusal(a, b) || route.LacksRefusal(b, a)
+}
 
 // HadGoneRound reports whether a change starts from a detour by which its path got past an outage.
 func (c *Change) HadGoneRound(e *Footprint) bool {
@@ -103,4 +105,12 @@ func (c *Change) Steady() cause.Steady {
 		return 0
 	}
 	return cause.Steady(c.V.p.State.SteadySince(c.V.VantagePoint, c.Stored))
+}
+
+// refusedOnce drops a refusal by the router before it. That router is named twice if it still forwarded when its own hop was asked.
+func refusedOnce(r route.Route) route.Route {
+	if n := len(r.Hops); r.Stop == route.Unreachable && n > 1 && r.Hops[n-1] == r.Hops[n-2] {
+		r.Hops = r.Hops[:n-1]
+	}
+	return r
 }
