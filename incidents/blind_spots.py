@@ -89,7 +89,8 @@ def tcp_filter() -> Checks:
     large = paths_to(BANK, network.target(8))
 
     def prepare() -> None:
-        provider.watch("customer=acme,,tcp,443,", "customer=bank,10s,,,1450", "customer=c8,10s,udp,,1450", header="interval,protocol,port,size")
+        provider.watch("customer=acme,,tcp,443,", "customer=bank,10s,,,1450", "customer=c8,10s,,,", "customer=c8,,udp,,1450",
+                       header="interval,protocol,port,size")
 
     def stop(*flags: str) -> str:
         return str(cluster.ask("trace", "fra", *flags)["route"]["stop"])

@@ -22,7 +22,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - An outage on a path that went straight from a reroute into a hole named a link that does not exist (once).
 
 **The watchlist and exposure**
-- **A false page.** With Linux's default `icmp_ratelimit` from the third hop on and at the hosts, and ten destinations on 10 s, the three probed by `udp` read dark and paged after 31 s (3 runs of 3; one more, all by ICMP, did not). It began when listed traces asked the shared first hops, which uses up the last router that could still answer. Such a trace sends no ping, since that would hide a filter on UDP.
+- **A false page.** With Linux's default `icmp_ratelimit` from the third hop on and at the hosts, and ten destinations on 10 s, the three probed by `udp` read dark and paged after 31 s (3 runs of 3; one more, all by ICMP, did not). It began when listed traces asked the shared first hops, which uses up the last router that could still answer. Such a trace sends no ping, since that would hide a filter on UDP. A row with both `udp` and an interval is now refused. The cause remains: two rows can still give a destination both, as the incident `tcp-filter` does, and so can an interval at a prober of UDP (not run).
 - If a branch drops only some prefixes, other vantage points' paths to those destinations are not exposed. That needs the round's destinations from all shards.
 - A size over the prober's own MTU is loaded without a warning, and its paths get no probe. A prober of 0.4.0 ignores a row's packets, and coverage does not say so.
 - A row with an address inside a listed prefix matches nothing unless that is the address probed. A watchlist in `lists` that does not fit is logged every second, and is no problem in `status`.

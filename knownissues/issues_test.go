@@ -32,4 +32,9 @@ var issues = map[string]show{
 	"rationing-host-goes-dark":  goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":      goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"over-hop-cap":              goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
+
+	"size-over-mtu":               goTest("internal/prober", "TestAnOutageIsSeenThoughItsPathsSizeIsOverTheProbersMTU"),
+	"firewall-reset-as-host":      goTest("internal/prober", "TestAFirewallsResetIsNoArrivalOnAPathTrackedByTCP"),
+	"host-reset-as-firewall":      goTest("internal/prober", "TestAHostsOwnResetCountsThoughItsRoutersRepliesTakeALongerWayBack"),
+	"some-prefixes-expose-nobody": goTest("internal/server/query", "TestABranchThatDropsSomePrefixesExposesTheOtherPathsToThem"),
 }
