@@ -11,11 +11,9 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Events**
 - On FRR, an undo left 10,844 paths suspected at a vantage point that its event had never moved, and 0.4% were current a minute later. Their routes had been discovered just before the event, which is probably why.
-- On FRR, a core reroute of 21,688 paths was undone but for one /21, which had 960 of them. No event had those 150 s later, in 3 runs of 3, and before the closing rule too. None was served as current or presumed back. Three stories with as small a share left do get an event, so the cause is not known. Only leftovers that are cut off are counted when a roll call finds no cell.
 - On FRR, an outage of 10,896 paths was routed round after 15 s. Its alert had no update for 200 s, and 2,329 of its paths made a second event.
 - An alert for one dark path was told as a core link's earlier reroute, and named an unrelated reroute as "also part of this outage".
-- `false_undone` is still counted for an event of the loops in a slow reroute's first seconds: `bad-day.yaml`, seed 62001, once in two runs.
-- A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`. An event also lacks the paths that are first discovered on its detour.
+- A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`.
 
 **Alerts**
 - After a relapse, an alert was still open 120 s after the repair in 2 runs of 5. That may be the longer hold after a lull.
@@ -38,7 +36,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - Seen once, and not tried again: a spurious "cut off" gap of 8 s, and an estimate of discovery's time that ignores rations.
 
 **Events, in simulation**
-- On drawn seed 61079, a route behind a rationed refusal [lacks its last hop but one](homes.md#old-routes-that-are-still-wrong), and is served as current.
 - A prober on drawn seed 2219 takes its IPv6 side for cut off. Whether it truly is was not checked.
 - On seed 2 of `TestAHoleBehindAnAddedHopLeavesNoEventOpen`, one path's return is taken for a move, and its true route is still not current 100 s later.
 - A partial return can make two or three events where one would do, or a second round though nothing failed.
