@@ -46,3 +46,47 @@ A new leader that finds the site in the old ledger alone takes it up there first
 - **Any event with the lost border is part of it.** A detour that fails shows that border too, on paths that were never traced onto it. Two stories failed.
 - **A roll call counts an emptied hop twice.** `widen` adds a wide cell to itself, so most failed links are sized at double, and sampled at half the rate. [The one-line cure](roots/widen-once.patch) fails two stories,
   `TestPathsThatWereRefusedWhileRoutersConvergedAreTraced` and `TestPathsThatAreStoredOnAnImportedDetourAreInTheNextRound`. Neither was traced, and it is not merged.
+
+## Results
+
+`eval` of `bad-day.yaml` at full size, 165 s. Both builds came before the last edits, and neither had the day's changes to sampling, search or closing.
+
+| Seed | Build | Reached | Duplicates | Precision of `link`, `depeer`, `shift`, `peering`, `hole` | `peering` swallowed | `false_events`, `false_changed` |
+|---|---|---|---|---|---|---|
+| 62003, tuned on | Before | 3 | 10 | 1.00, 1.00, 1.00, 0.94, 1.00 | 0 | 5, 19 |
+| | Roots and splits, no strays yet, `widen` cured | 3 | 2 | 1.00, 1.00, **0.96**, **0.87**, 1.00 | 0.01 | 4, **124** |
+| 65002, not tuned on | Before | 3 | 18 | 1.00, 0.99, 0.69, no event, 1.00 | 0.63 | 0, 0 |
+| | With strays, and the day's cure for sprayed hops | **2** | 3 | **0.97**, 1.00, 1.00, 1.00, **0.97** | 0.03 | 0, 0 |
+
+The false events of 62003 were small, and were not traced. On 65002 the link kept some of the peering's sites, probably since a site was not passed to an event that had its cell too.
+That condition is gone, and a replay passes them at 34 s. The hole kept a site of 1,200 paths that the shift had cut off far from it, which is not mended. **What was merged has not itself finished a run at full size.**
+
+Replays of nine mid tapes, which score sites and not paths: 64 duplicates became 43 with roots, ripples and the wait, and one swallowed peering became none. Later rules were replayed on other sets of tapes, and not apart.
+
+Twelve crowded runs, 62101 to 62112, tuned on. The later build also has the first patch below and the day's other changes, so the gain is not the roots' alone.
+
+| | Reached of 72 | Precision under 0.99 | Swallowed over 0.01 | `largest_120` of 0.95 | Duplicates | Mean `detect_s` | Wrong answers |
+|---|---|---|---|---|---|---|---|
+| Before | 40 | 12 | 3 | 61 | 54 | 17.5 | `wrong_places` 2 |
+| After | 48 | 10 | **4** | 65 | 37 | **18.2** | `wrong_places` 1, **`false_verified` 4** |
+
+## Not merged
+
+Neither has finished a run at full size.
+
+- **[One site, two events' paths.](roots/cede.patch)** A new peering's site at a busy hop also infers the paths that a shift has taken off that hop. The patch leaves those to the event whose border they left.
+  On 62003 at full size, stopped at 65 s, the peering held 58 of the shift's paths at 60 s, against 7,941 in the run above. The planner's stories pass with it. It has no test of its own, and does not help mid 62004,
+  where both events move paths off one border.
+- **[The hole always leaves.](roots/hole-leaves.patch)** Sites with no root stay with the id. If that is a hole's, it keeps another event's paths and proofs: the four `false_verified` above.
+  With the patch there are none on that seed, and the hole's precision is 0.97 for 0.62.
+
+## What is left
+
+- **A site that two events share, and that is larger than either's own, hides both roots** from the split. A shift stays swallowed on crowded 62106.
+- **A new pool cannot split** until it has eight traces of each root, and sites send none after their first 35 s. A wrong merge from before an election then stays.
+- **The old ties are all still there.** Roots overrule them, and should replace those that go by a border. No tie was taken out and measured.
+- **A link that converges for 10 s** is several events on 9 seeds of 30. The five that were read had four causes: a site that is silent at first stays a hole, a second move inside an AS,
+  a refusal that moves back along the route, and rehashed flows that are found 20 s later.
+- **`false-verified` on drawn 5063 is no merge.** The event is a de-peering's, with true proofs. The scorer credits it to a hole that took the same paths a second after it began.
+- **On FRR,** when one router dropped packets on two links at once, the smaller event took 887 of the larger's paths (2 runs of 3). Planned work beside an unplanned shift was rightly two events,
+  but the planned one had the other's hops among its suspects, and paged (2 of 3). Neither was traced.
