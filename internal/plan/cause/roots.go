@@ -128,6 +128,17 @@ func (r Pace) Explains(part Part, c Cause) bool {
 	return inTime && (part.Share >= common || !c.strange(part.Cause, c.Seen().Sub(part.Seen()).Abs()))
 }
 
+// Place notes in each site of a cause where it lies, given its parts, and reports whether that has changed.
+func (c Cause) Place(parts []Part) (changed bool) {
+	for _, p := range c {
+		bordered := len(parts) > 0 && parts[0].Root.IsBorder() && p.has(parts[0].Root)
+		at := bordered && !parts[0].Root.Joined && p.on(parts[0].Root.Border)
+		way := bordered && !at && (!p.Cell.Wide() || !p.Empty())
+		changed, p.AtRoot, p.OnTheWay = changed || p.AtRoot != at || p.OnTheWay != way, at, way
+	}
+	return changed
+}
+
 // leadsTo reports whether a cause has moved over a share of some place's paths onto another's hop.
 func (c Cause) leadsTo(p *Place, share float64) bool {
 	return slices.ContainsFunc(c, func(o *Place) bool { return o.share(Mark{Hop: p.Cell.Hop, Joined: true}) > share })

@@ -93,6 +93,9 @@ type Site struct {
 	Scattered bool `cbor:"13,keyasint,omitempty"`
 	// Rivals are the other hops that had answered, and that its roll call found emptied. Any of them may be the one that has failed.
 	Rivals []route.Addr `cbor:"14,keyasint,omitempty"`
+	// AtRoot says that it lies on the border whose loss is its event's root, and OnTheWay that the root is a border elsewhere.
+	AtRoot   bool `cbor:"31,keyasint,omitempty"`
+	OnTheWay bool `cbor:"32,keyasint,omitempty"`
 	// From is the event that had it before a split.
 	From event.ID `cbor:"30,keyasint,omitempty"`
 	// Spare are the hops of its first detour that no shard had heard before it was emptied.

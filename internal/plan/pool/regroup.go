@@ -45,6 +45,7 @@ func (p *Pool) divide(now route.Time, f *file) {
 	if len(parts) > 0 && (len(f.parts) == 0 || parts[0].Root != f.parts[0].Root) {
 		f.rekeyed = now
 	}
+	f.edited = p.third && f.cause.Place(parts) || f.edited
 	f.parts, f.crossings = parts, f.cause.Crossings(p.traffic)
 }
 

@@ -72,7 +72,7 @@ func (a *Account) moves(now route.Time, moves []shard.Move) []shard.Move {
 	}
 	moved.AndNot(held.Paths(ledger.Unchanged)) // only a path's own probe takes back what one has shown
 	a.keep(now, moved)
-	taken := a.takenElsewhere(roaring.Or(moved, mute))
+	taken := roaring.Or(a.takenElsewhere(roaring.Or(moved, mute)), a.ceded())
 	moved.AndNot(taken)
 	unsuspected := a.e.Ledger().Unsuspected(a.v.VantagePoint)
 	rest := roaring.AndNot(roaring.Or(&a.covered, unsuspected), &a.shown)

@@ -90,6 +90,14 @@ func (q *Site) ImportedOff(v *Vantage) (moves []shard.ImportedMove) {
 	return moves
 }
 
+// Passes reports whether a change has left a site on the way for another event's border, and not for its own.
+func (q *Site) Passes(c *Change) bool {
+	has := func(e *Footprint) bool {
+		return slices.ContainsFunc(e.keys, func(k cause.Key) bool { return k.Origin == 0 && k.Mark.IsBorder() && slices.Contains(c.Marks, k.Mark) })
+	}
+	return q.OnTheWay && !has(q.e) && slices.ContainsFunc(q.e.p.live, has)
+}
+
 // Footprint returns that of the site's event.
 func (q *Site) Footprint() *Footprint { return q.e }
 

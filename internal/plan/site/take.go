@@ -19,6 +19,9 @@ func (q *Inquiry) Concerns(c *scene.Change) bool {
 
 // Expects reports whether a change that concerns the site can be taken for its own without more ado.
 func (q *Inquiry) Expects(now route.Time, c *scene.Change) bool {
+	if q.Passes(c) {
+		return false
+	}
 	chance := q.model.Rate()
 	if part := q.part(c.V); part != nil {
 		if i, ok := part.find(c.Dest); ok && part.marks[i].moved() && (!q.Dark || c.New.Stop.Broken()) {
