@@ -16,6 +16,9 @@ type Part struct {
 	Cause
 }
 
+// IsHole reports whether a part's packets vanish.
+func (p Part) IsHole() bool { return p.Root == Mark{} }
+
 // fair is the share of a hop's or border's paths that a cause there moves. One that merely lies on the way to it loses fewer.
 // A slight share may be the beginning of a fair one.
 const fair, slight = 0.15, 0.03
@@ -169,7 +172,7 @@ func (r Pace) Apart(a, b Part, overlap float64, tracked int) bool {
 	switch {
 	case (oneAS || a.Cause[0].as == 0 || b.Cause[0].as == 0) && !a.decided() && !b.decided():
 		return false
-	case a.Root == Mark{} || b.Root == Mark{}:
+	case a.IsHole() || b.IsHole():
 		return !r.Together(a.Cause, b.Cause)
 	}
 	return !has(a, b) && !has(b, a) && r.Ripple(b.Cause, a, a.origins(), tracked) == Unrelated

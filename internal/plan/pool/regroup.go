@@ -169,8 +169,9 @@ func (p *Pool) otherCause(f *file) cause.Cause {
 		if other.Moved() < least || other.Paths() < trifle*f.cause.Paths() || !pace.Apart(first, other, splitApart, p.origins) {
 			continue
 		}
-		if 10*other.Moved() >= first.Moved() && other.Seen() < first.Seen() {
-			return first.Cause // the id stays with what clients heard of first
+		// The id stays with what clients heard of first. But the sites that have no root stay too, and are no part of a hole.
+		if first.IsHole() || !other.IsHole() && 10*other.Moved() >= first.Moved() && other.Seen() < first.Seen() {
+			return first.Cause
 		}
 		return other.Cause
 	}
