@@ -5,13 +5,16 @@ Faults that independent models saw while testing format 3, and that have neither
 **Promises**
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
 - In two of those six, seeds 74100 and 74104, the core link was not reached in 120 s. Release 0.4.0 misses it on 74104 too (recall 0.972 against 0.968), and has not run on 74100.
-- `audit -seed 90419` fails check 4i: three events that are still open at its end have 9 to 35 paths left as `budget`.
+- `audit -seed 90419` fails check 4i: three events that are still open at its end have 9 to 35 paths left as `budget`. A rolling upgrade from 0.4.0, seed 771302, left two. That run also failed check 4o, for a proof whose prober was wiped before it logged the acknowledgement: the audit's gap, since its tap has the trace.
 - In one record of five servers, 39% of the checks near a failover were made again, against 26% at other times.
 - A prober that stops sending, and falls silent just before it would say so, keeps current routes for up to 10 s.
 
 **Events**
-- On FRR, an undo left 10,844 paths suspected at a vantage point that its event had never moved, and 0.4% were current a minute later. Their routes had been discovered just before the event, which is probably why.
-- On FRR, an outage of 10,896 paths was routed round after 15 s. Its alert had no update for 200 s, and 2,329 of its paths made a second event.
+- In `core-link.yaml` at full size, with 50,000 listed paths, the share of new routes that are right fell from 0.98 at 90 s to 0.17 at 180 s. It is not known whether the list matters.
+- Drawn seeds 64019 and 64023 had one `wrong_current` each at `bbbcbcd2`, and some stale imports near an event now show as `changed`, which the scorer does not count.
+- Planned work paged when another change came beside it, and an event of 36 paths took 887 of another's. Both were seen once, on Linux routers.
+- On Linux routers, an undo left 10,844 paths suspected at a vantage point that its event had never moved, and 0.4% were current a minute later. Their routes had been discovered just before the event, which is probably why.
+- On Linux routers, an outage of 10,896 paths was routed round after 15 s. Its alert had no update for 200 s, and 2,329 of its paths made a second event.
 - An alert for one dark path was told as a core link's earlier reroute, and named an unrelated reroute as "also part of this outage".
 - A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`.
 
@@ -51,6 +54,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
 
 **Tests**
+- Under the race detector, at a load of about 300 on 32 cores, two tests failed once each. `TestAServerWithASlowDiskLeadsNothingUntilItRecovers` gave up waiting for the slow server to lead nothing, and `TestShardsAreAddedDuringAnEvent` had a read refused for want of a quorum. Neither was traced.
 - `TestReadsAboutPathsFindTheServersThatHoldThem` failed once under the race detector at a load of 146, and not in 80 more runs. By reading, its client shunned a server until three checks in a row were quick. Each try now has a new client.
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
