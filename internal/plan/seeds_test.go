@@ -25,3 +25,7 @@ func TestNoiseIsToldFromChangeOnTwentySeeds(t *testing.T) {
 		"ration":  TestHopsThatARationHidFromADiscoveryAreAskedAgain,
 	})
 }
+
+func TestRationedRefusalsOfSilentDestinationsAreMendedOnSixtySeeds(t *testing.T) {
+	playOn(t, 60, map[string]func(*testing.T){"ration": TestRationedRefusalsOfSilentDestinationsAreAnEvent})
+}

@@ -18,3 +18,5 @@
 **Cost.** Paths that gave no answer are asked for a refusal, one at a time, in an outage's first three minutes.
 
 **Afterwards** an independent model asked for the sweep of sixty seeds to be kept. With the later fixes, seed 36 of one ration left a path stored as cut off, so that part is a known issue again.
+
+With the closing rule's checks after an outage, that story passes all 900 plays of 300 seeds, where it had failed 1 of 180. So its sweep is an ordinary test again. Which change cured it was not traced.
