@@ -60,9 +60,13 @@ func TestALogInFormat1GivesTheEventsThatItsReleaseMade(t *testing.T) {
 	for _, want := range old.Events {
 		e, err := r.Event(event.ID(want.ID))
 		r.check(err)
+		var leads []event.Lead
+		for _, l := range want.Leads {
+			leads = append(leads, event.Lead{Hop: l.Hop, Only: l.Only, Among: l.Among, Hole: l.Hole})
+		}
 		got := fmt.Sprint(e.Status, e.Into, e.Version, e.Round, e.FirstSeen, e.Began, e.Opened, e.Closed, e.Leads, e.Suspects,
 			e.Example.VP, e.Example.Dest, e.Example.At, e.Example.Old, e.Example.New, e.Origin, e.Dark, e.Paths)
-		if was := fmt.Sprint(want.Status, want.Into, want.Version, want.Round, want.FirstSeen, want.Began, want.Opened, want.Closed, want.Leads, want.Suspects,
+		if was := fmt.Sprint(want.Status, want.Into, want.Version, want.Round, want.FirstSeen, want.Began, want.Opened, want.Closed, leads, want.Suspects,
 			want.Example.VP, want.Example.Dest, want.Example.At, want.Example.Old, want.Example.New, want.Origin, want.Dark, want.Paths); got != was {
 			t.Errorf("event %d is\n%s, and was\n%s", want.ID, got, was)
 		}
