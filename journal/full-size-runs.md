@@ -56,3 +56,33 @@ Half of the misses are small events that are spread thinly over all vantage poin
 
 The wait of 12.4 s was not traced. The checks behind `reissued_probes` and `false_changed` differ between the two builds: see [repeats](bugs/traces-repeated-across-failovers.md) and [changed tests](changed-tests.md).
 The later build's `changed_by_lost_way` was 0 in all three, so its `false_changed` is 0 by the earlier rule too.
+
+## Roots, one queue, the cap and ranked candidates together: worse on real servers
+
+`changewatch bench bad-day.yaml --seed N`, for 66001, 66002 and 66003. The later build is `68d1a705` less three things: the scorer's rule for [late refusals](bugs/audit-counts-late-refusal.md), `f7a2686d`, and a refusal of some watchlist rows.
+
+| | `d2581d1a` | Later |
+|---|---|---|
+| Reached, of 5 | 4, 2, 1 | **3, 0, 2** |
+| `link`: `reach_s` | 6.7, -, - | 2.9, -, 2.9 |
+| `depeer` | 31, 96, - | 85, -, 12 |
+| `shift`: recall | 0.92, 0.13, 0.996 | 0.88, **0**, 0.98 |
+| `peering`: `reach_s` | 50, -, - | -, -, - |
+| `hole`: `detect_s` | 42, 23, 12 | 9, **61, 117** |
+| Undos that were seen, of 15 | 9 | **2** |
+| `unaccounted_paths` | 0, 0, 0 | **25,782,601, 98,639**, 0 |
+| `longest_pause_s` | 3.4, 0.9, 1.9 | **22.5**, 1.8, 4.1 |
+| `unmoved_peak_paths` | 10,052, 5,281, 12,508 | **103,380, 22,476, 44,204** |
+| Background events shown | 30, 51, 56 | **10, 7, 15** |
+| `false_events`; `false_changed` | 0, 0, 1; 0, 3, 30 | 1, 0, 0; 0, 0, 5 |
+| `duplicates` | 3, 18, 13 | 1, 6, 3 |
+| Most probes a second at one router | 1,922, 2,604, 3,057 | 1,306, 1,584, 1,083 |
+| p99 of reads, ms | 13,400, 706, 545 | 137, 125, 118 |
+| A server's cores | 2.9, 5.1, 4.8 | 4.5, 4.6, 5.0 |
+
+The host took much processor time from the first run of `d2581d1a`, and some from the later build's first and third.
+
+**The cause is not known.** Each part was judged by `eval`, which waits for a slow planner, and none of the four in the heading had run on real servers.
+`eval` reached 4 of 5 on seed 62001 with this build, against 3, but took 81 core-minutes against 51, and had 6 `false_verified`. So one guess is that the planner runs out of time.
+The other is that the cap now holds back triage, which would explain the fewer background events and the late black holes. `24f5da28`, before those four, [did well under failovers](#failovers-with-balancers-read-apart-and-shards-handed-back-later).
+The unaccounted paths may be the scorer's old fault, or changes left pending, which would break the fourth promise. The runs' logs were not kept.

@@ -3,6 +3,7 @@
 Faults that independent models saw while testing format 3, and that have neither a fix nor a test in `knownissues`. Delete a line when it gets either.
 
 **Promises**
+- On real servers, `bad-day.yaml` had `unaccounted_paths` on seeds 66001 and 66002, a pause of 22 s, late black holes and few undos seen. [That is a regression](full-size-runs.md#roots-one-queue-the-cap-and-ranked-candidates-together-worse-on-real-servers), and its cause is not known.
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
 - In two of those six, seeds 74100 and 74104, the core link was not reached in 120 s. Release 0.4.0 misses it on 74104 too (recall 0.972 against 0.968), and has not run on 74100.
 - `audit -seed 90419` fails check 4i: three events that are still open at its end have 9 to 35 paths left as `budget`. A rolling upgrade from 0.4.0, seed 771302, left two. That run also failed check 4o, for a proof whose prober was wiped before it logged the acknowledgement: the audit's gap, since its tap has the trace.
@@ -54,7 +55,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - Under load, a restarted server on one or two shared cores took 46 s to over 115 s to catch up, and imports on overloaded cores have given up. The first was not run again. Two imports of 200,000 routes went through on three cores while one server after another was stopped for 3 s.
 
 **Tests**
-- Under the race detector, at a load of about 300 on 32 cores, two tests failed once each. `TestAServerWithASlowDiskLeadsNothingUntilItRecovers` gave up waiting for the slow server to lead nothing, and `TestShardsAreAddedDuringAnEvent` had a read refused for want of a quorum. Neither was traced.
+- Under the race detector, at a load of about 300 on 32 cores, two tests failed once each. `TestAServerWithASlowDiskLeadsNothingUntilItRecovers` gave up waiting for the slow server to lead nothing, and `TestShardsAreAddedDuringAnEvent` had a read refused for want of a quorum. `TestNewVantagePointsFillAddedShardsAndOldOnesStay` failed once at a load of about 150. None was traced.
 - `TestReadsAboutPathsFindTheServersThatHoldThem` failed once under the race detector at a load of 146, and not in 80 more runs. By reading, its client shunned a server until three checks in a row were quick. Each try now has a new client.
 - `TestOneOpeningAndOneClosingAcrossFailover` once had no closing notice on two starved cores. It is not explained.
 - `TestARollingRestartBreaksNoPromise` needs three restarts within its run of 30 s, which a load of 240 did not allow.
