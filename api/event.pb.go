@@ -731,7 +731,9 @@ type Cause struct {
 	LastHeard *string  `protobuf:"bytes,42,opt,name=last_heard,json=lastHeard,proto3,oneof" json:"last_heard,omitempty"`
 	Unheard   []string `protobuf:"bytes,43,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	// Unset in an alert that release 0.4.0 stored, and for a degradation.
-	Movement      *Movement `protobuf:"varint,44,opt,name=movement,proto3,enum=changewatch.v1.Movement,oneof" json:"movement,omitempty"`
+	Movement *Movement `protobuf:"varint,44,opt,name=movement,proto3,enum=changewatch.v1.Movement,oneof" json:"movement,omitempty"`
+	// Traces do not show the place, as in a tunnel. With no ends, it cannot be told.
+	Hidden        *bool `protobuf:"varint,45,opt,name=hidden,proto3,oneof" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +829,13 @@ func (x *Cause) GetMovement() Movement {
 		return *x.Movement
 	}
 	return Movement_MOVEMENT_UNSPECIFIED
+}
+
+func (x *Cause) GetHidden() bool {
+	if x != nil && x.Hidden != nil {
+		return *x.Hidden
+	}
+	return false
 }
 
 // Effect is what one round of an event did to the reported paths that pass the request's filter.
@@ -3705,7 +3714,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\bpresence\x18\a \x01(\x0e2\x18.changewatch.v1.PresenceH\x01R\bpresence\x88\x01\x01\x12#\n" +
 	"\rrepair_unseen\x18\b \x01(\bR\frepairUnseenB\b\n" +
 	"\x06_pathsB\v\n" +
-	"\t_presence\"\xdc\x02\n" +
+	"\t_presence\"\x84\x03\n" +
 	"\x05Cause\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.changewatch.v1.CauseKindR\x04kind\x12+\n" +
 	"\x04ends\x18\x02 \x03(\v2\x17.changewatch.v1.SuspectR\x04ends\x12\x12\n" +
@@ -3717,9 +3726,11 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\n" +
 	"last_heard\x18* \x01(\tH\x00R\tlastHeard\x88\x01\x01\x12\x18\n" +
 	"\aunheard\x18+ \x03(\tR\aunheard\x129\n" +
-	"\bmovement\x18, \x01(\x0e2\x18.changewatch.v1.MovementH\x01R\bmovement\x88\x01\x01B\r\n" +
+	"\bmovement\x18, \x01(\x0e2\x18.changewatch.v1.MovementH\x01R\bmovement\x88\x01\x01\x12\x1b\n" +
+	"\x06hidden\x18- \x01(\bH\x02R\x06hidden\x88\x01\x01B\r\n" +
 	"\v_last_heardB\v\n" +
-	"\t_movement\"\xa8\x05\n" +
+	"\t_movementB\t\n" +
+	"\a_hidden\"\xa8\x05\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12(\n" +
 	"\x04harm\x18\x02 \x01(\x0e2\x14.changewatch.v1.HarmR\x04harm\x12\x14\n" +

@@ -128,7 +128,8 @@ type GetImpactResponse struct {
 	// What a larger top would add.
 	LeftOut     *LeftOut `protobuf:"bytes,14,opt,name=left_out,json=leftOut,proto3,oneof" json:"left_out,omitempty"`
 	MoreDetours uint32   `protobuf:"varint,15,opt,name=more_detours,json=moreDetours,proto3" json:"more_detours,omitempty"`
-	// No route has ever shown the place. It may be idle, or carry any number of paths inside a tunnel, so the counts mean nothing.
+	// No route has ever shown the place, or none does now while some cross hidden routers of its network.
+	// It may be idle, or carry any number of paths inside a tunnel, so the counts mean nothing.
 	CannotTell *bool `protobuf:"varint,16,opt,name=cannot_tell,json=cannotTell,proto3,oneof" json:"cannot_tell,omitempty"`
 	// Those that open events have moved off it since their last traces, and onto it. Only the latter are among the paths.
 	MovedOff      *uint32 `protobuf:"varint,17,opt,name=moved_off,json=movedOff,proto3,oneof" json:"moved_off,omitempty"`

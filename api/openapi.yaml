@@ -253,6 +253,12 @@ components:
             - type: "null"
           title: movement
           description: Unset in an alert that release 0.4.0 stored, and for a degradation.
+        hidden:
+          type:
+            - boolean
+            - "null"
+          title: hidden
+          description: Traces do not show the place, as in a tunnel. With no ends, it cannot be told.
       title: Cause
       additionalProperties: false
       description: Cause is the one happening that best explains an event's changes.
@@ -1424,7 +1430,9 @@ components:
             - boolean
             - "null"
           title: cannot_tell
-          description: No route has ever shown the place. It may be idle, or carry any number of paths inside a tunnel, so the counts mean nothing.
+          description: |-
+            No route has ever shown the place, or none does now while some cross hidden routers of its network.
+             It may be idle, or carry any number of paths inside a tunnel, so the counts mean nothing.
         moved_off:
           type:
             - integer

@@ -10,6 +10,7 @@ import ipv6
 import network
 import sandbox
 import stages
+import tunnels
 from faults import Depreference, Down, Drain, Fault, Filter, Overload, Ration, Static
 from judge import Judge
 
@@ -39,6 +40,8 @@ INCIDENTS = {
     "host-rations": Ration("dst", [], at=set(), protocol="udp"),
     "customer-filtered-udp": Filter("br1", ["cust"], at={"br1", "cust"}, origin=network.ASN["cust"], cuts_off=True, protocol="udp"),
 }
+
+CASES = blind_spots.CASES | tunnels.CASES
 
 
 def play(fault: Fault, times: int, crash: bool) -> int:
@@ -79,7 +82,7 @@ def verdict(wrong: list[str]) -> int:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", help="a build of changewatch")
-    parser.add_argument("incident", choices=[*INCIDENTS, *stages.STORIES, *blind_spots.CASES])
+    parser.add_argument("incident", choices=[*INCIDENTS, *stages.STORIES, *CASES])
     parser.add_argument("--times", type=int, default=1, help="how often the fault comes and goes")
     parser.add_argument("--crash", action="store_true", help="kill and restart the server after each fault and each repair")
     args = parser.parse_args()
@@ -87,8 +90,8 @@ def main() -> int:
         parser.error(f"{args.incident} takes neither --times nor --crash")
     sandbox.enter(args.program)
     try:
-        if args.incident in blind_spots.CASES:
-            return play_case(blind_spots.CASES[args.incident]())
+        if args.incident in CASES:
+            return play_case(CASES[args.incident]())
         if args.incident in stages.STORIES:
             return play_stages(stages.STORIES[args.incident])
         return play(INCIDENTS[args.incident], args.times, args.crash)

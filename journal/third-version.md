@@ -30,6 +30,7 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | The hop before a first route's refusal is in question, and a cut at a round's sites is no measured old route | Suspicions and proofs | Only the end is, and it may be |
 | Paths that are [presumed back](presumed-back.md) after an undo | `Decisions.Presume`, and a vantage point's homecomings | They are only suspected |
 | How long a prober had been [quiet](bugs/gap-began-at-last-call.md) | `Quiet` in `Heard` and in `Stops` | A gap begins at the last call |
+| A cause that traces do not show | `Place` in a catalog's entry, and `Event.Placings` | The pool's guess stands |
 | [A split](roots.md) | `Lead.Parted` and `Site.From` in an event, and `Move.From` in a shard's decisions | Events merge, and are never split |
 
 ## Sent at any version

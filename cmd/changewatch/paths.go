@@ -67,6 +67,7 @@ func (c *pathsCmd) Run(ctx context.Context) error {
 	if err := c.warnIfBehind(ctx, os.Stderr, req); err != nil {
 		return err
 	}
+	c.warnIfHidden(ctx, os.Stderr, req)
 	if c.NotBack {
 		if c.Event == 0 || c.ExposedBy != 0 || c.Count || c.Limit > 0 || req.GetUnreachable() || len(c.State) > 0 || req.GetAt() != nil || req.GetZonesOf() != nil {
 			return errors.New("--not-back needs --event, and takes no other flag but --routes, --round, --through and the filters on a path's ends")
@@ -129,4 +130,18 @@ func (r *remote) warnIfBehind(ctx context.Context, w io.Writer, req *api.ListPat
 		fmt.Fprintf(w, "Warning: this may be partial, since the event as it now stands has yet to reach %s. Ask again in a moment.\n", show.Count(n, "shard"))
 	}
 	return err
+}
+
+// warnIfHidden keeps an empty list of the paths through a hop from passing for all that it carries.
+func (r *remote) warnIfHidden(ctx context.Context, w io.Writer, req *api.ListPathsRequest) {
+	if req.GetThrough() == "" || req.GetEventId() != 0 || req.GetAt() != nil {
+		return
+	}
+	// The listing itself reports what is wrong with the request.
+	if n, err := r.api.CountPaths(ctx, req); err != nil || n.GetPaths() > 0 {
+		return
+	}
+	if res, _ := r.api.GetImpact(ctx, &api.GetImpactRequest{Hop: req.GetThrough(), Filter: req.GetFilter()}); res.GetCannotTell() {
+		fmt.Fprintln(w, "Warning: cannot tell what it carries. No route shows it, but it may be hidden in a tunnel.")
+	}
 }

@@ -54,6 +54,8 @@ type Host interface {
 	// Lapses returns the times since some moment in which the vantage points of some paths measured nothing, and then the paths' own lapses.
 	Lapses(ctx context.Context, of *api.PathFilter, since route.Time) (map[route.VP][]watched.Lapse, error)
 	Crossing(context.Context, border.Place, func(*api.Cause) bool, *api.GetImpactRequest) (*api.GetImpactResponse, error)
+	// CountSteps returns how many paths come to some hops by each step. It must wait for an upgrade's end.
+	CountSteps(ctx context.Context, hops []route.Addr) (map[route.Step]int, error)
 	// Silent returns the shards that cannot be read now, and Without a Host whose answers lack their paths.
 	Silent(context.Context) []int
 	Without(shards []int) Host

@@ -13,6 +13,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/alert/inventory"
+	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -56,12 +57,27 @@ func (d *Assessor) GetImpact(ctx context.Context, req *api.GetImpactRequest) (*a
 	if private >= 0 && req.GetFilter().GetVantagePoint() == "" {
 		res.Warnings = append(res.Warnings, fmt.Sprintf("Its private addresses, such as %s, are taken to be its own at every vantage point.", place.Hops[private]))
 	}
-	if res.GetCannotTell() {
+	unseen := 0
+	if place.Neighbour == 0 && !slices.ContainsFunc(place.Hops, func(hop route.Addr) bool { return !notes.Inventory.Listed(hop) }) {
+		unseen, err = d.Unseen(ctx, notes.Inventory)
+	}
+	allowFor(res, unseen)
+	return res, err
+}
+
+// allowFor says what a count is worth, if so many paths cross hidden routers of the network that its place is in.
+func allowFor(res *api.GetImpactResponse, unseen int) {
+	switch {
+	case res.GetCannotTell():
 		res.Warnings = append(res.Warnings, "No route has ever shown it. It may be idle, or be hidden in a tunnel and carry any number of paths.")
-	} else if res.GetPaths() == 0 {
+	case unseen > 0:
+		res.Warnings = append(res.Warnings, fmt.Sprintf("Paths that cross routers of yours which traces do not show, and so may cross it unseen: %s.", show.Number(unseen)))
+		if res.GetPaths() == 0 {
+			res.CannotTell = new(true)
+		}
+	case res.GetPaths() == 0:
 		res.Warnings = append(res.Warnings, "No route shows it now. It may still carry traffic that no tracked path takes, or be hidden in a tunnel.")
 	}
-	return res, nil
 }
 
 // atWork returns a test of whether a cause is at the place of some work.

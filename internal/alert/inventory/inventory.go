@@ -26,8 +26,9 @@ const inventoryKey, inventoryFormat = "inventory", 1
 // Book keeps the inventory and the networks. It is safe for concurrent use.
 type Book struct {
 	*host.Client
-	inventory host.Decoded[Table]
-	networks  host.Decoded[networks]
+	inventory  host.Decoded[Table]
+	networks   host.Decoded[networks]
+	stepCounts stepCounts
 }
 
 type Table struct {

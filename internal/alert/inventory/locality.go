@@ -109,6 +109,8 @@ func (t Territory) sidesOf(c *api.Cause) (near, far owner) {
 		if len(ends) == 1 && ends[0].GetRouterOnly() { // the last hop with an address of the near side's, on whichever side it is
 			near.guess = t.Ours(near.AS) && !t.Ours(t.Told(AddrOf(ends[0])))
 		}
+	case len(ends) == 0 && c.GetHidden():
+		near, far = t.OwnerOf(before, after), t.OwnerOf(after, route.Silent)
 	case len(ends) == 0:
 	case kind == api.CauseKind_CAUSE_KIND_LINK && ends[0].GetRouterOnly():
 		near, far = t.OwnerOf(AddrOf(ends[0]), after), t.OwnerOf(after, route.Silent)

@@ -19,6 +19,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert/maintenance"
 	"changewatch.dev/changewatch/internal/alert/notify"
 	"changewatch.dev/changewatch/internal/alert/summons"
+	"changewatch.dev/changewatch/internal/alert/tunnel"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
@@ -70,6 +71,7 @@ func (d *Desk) Attend(ctx context.Context) {
 	jobs.Go(func() { d.Repeat(ctx, "judging events for alerts", (&watcher{Desk: d}).step) })
 	jobs.Go(func() { d.Repeat(ctx, "recording the progress of events", (&impact.Recorder{Client: d.Client}).Step) })
 	jobs.Go(func() { d.Repeat(ctx, "counting the paths that maintenance left behind", d.Keeper.Step) })
+	jobs.Go(func() { d.Repeat(ctx, "placing faults in tunnels", (&tunnel.Placer{Assessor: d.Assessor}).Step) })
 	jobs.Go(func() { d.Repeat(ctx, "filing what routers have said", d.Clerk.Step) })
 	jobs.Go(func() {
 		d.Repeat(ctx, "judging delay and loss for alerts", (&crier{Meter: d.Meter, config: d.config}).step)

@@ -13,6 +13,9 @@ func Where(e *api.Event) string {
 	if n := x.GetOffCause(); n > 0 && len(e.GetCause().GetEnds()) > 0 && cmp.Or(x.GetRound(), e.GetRound()) == e.GetRound() {
 		return "at a place that traces do not show, as in a tunnel: " + estimate(n, x.GetSampled(), x.GetPaths()) + " of them never cross the best guess, router " + address(e.GetCause().GetEnds()[0])
 	}
+	if c := e.GetCause(); c.GetHidden() && len(c.GetEnds()) == 0 {
+		return "cannot tell where: its paths share no router that traces show there, as in a tunnel"
+	}
 	if text == "" || e.GetCause() == nil || e.GetCause().GetSure() {
 		return text
 	}

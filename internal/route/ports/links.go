@@ -129,3 +129,12 @@ func within(sorted []route.Addr, subnet netip.Prefix) []route.Addr {
 	rest := sorted[first:]
 	return rest[:sort.Search(len(rest), func(i int) bool { return !subnet.Contains(rest[i].IP()) })]
 }
+
+// Skips reports whether routers are missing from a step, since the link into its second hop comes from another than its first's.
+func (inv Inventory) Skips(s route.Step) bool {
+	if !inv.Listed(s.From) || !inv.Listed(s.To) {
+		return false
+	}
+	far, settled := inv.Across(s.To)
+	return settled && len(far) == 1 && inv.Listed(far[0]) && !inv.OneRouter(far[0], s.From)
+}

@@ -55,13 +55,8 @@ func readChecks(routes *routeset.Set, table *routeset.Table, inventory ports.Inv
 // hidesRouters reports whether a route has a silent hop, or one whose link comes from another router than the hop before.
 func hidesRouters(r route.Route, inventory ports.Inventory) bool {
 	for i, hop := range r.Hops {
-		if !hop.Answers() {
+		if !hop.Answers() || i > 0 && inventory.Skips(route.Step{From: r.Hops[i-1], To: hop}) {
 			return true
-		}
-		if i > 0 && inventory.Listed(hop) && inventory.Listed(r.Hops[i-1]) {
-			if far, settled := inventory.Across(hop); settled && len(far) == 1 && inventory.Listed(far[0]) && !inventory.OneRouter(far[0], r.Hops[i-1]) {
-				return true
-			}
 		}
 	}
 	return false

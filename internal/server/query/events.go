@@ -51,10 +51,11 @@ func (a *answer) findEvent(id uint64, round uint32) (e *event.Event, err error) 
 }
 
 func eventMessage(e *event.Event, origins *asn.Table) *api.Event {
+	latest, _ := e.RoundOf(e.Round)
 	out := &api.Event{
 		Id: uint64(e.ID), Status: api.EventStatus(e.Status), Round: uint32(e.Round), MergedInto: uint64(e.Into),
 		FirstSeen: wire.Stamp(e.FirstSeen), BeganAt: wire.Stamp(e.Began), OpenedAt: wire.Stamp(e.Opened), ClosedAt: wire.Stamp(e.Closed),
-		Background: e.Background, RepairUnseen: e.RepairUnseen, Suspects: suspects(e.Suspects, origins), Cause: directed(causeMessage(e.Cause, origins), e.Leads, e.Example),
+		Background: e.Background, RepairUnseen: e.RepairUnseen, Suspects: suspects(latest.Suspects, origins), Cause: directed(causeMessage(latest.Cause, origins), e.Leads, e.Example),
 	}
 	for number := e.Round - len(e.Rounds); number <= e.Round; number++ {
 		if r, _ := e.RoundOf(number); r.Opened != 0 {
@@ -71,11 +72,14 @@ func eventMessage(e *event.Event, origins *asn.Table) *api.Event {
 }
 
 func causeMessage(c event.Cause, origins *asn.Table) *api.Cause {
-	if c.Kind == event.UnknownCause {
+	if c.Kind == event.UnknownCause && !c.Hidden {
 		return nil
 	}
 	ends := slices.DeleteFunc(slices.Clone(c.Ends), func(end route.Addr) bool { return !end.Answers() })
 	out := &api.Cause{Kind: api.CauseKind(c.Kind), Ends: suspects(ends, origins), Sure: c.Sure}
+	if c.Hidden {
+		out.Hidden = new(true)
+	}
 	for i, end := range ends {
 		out.Ends[i].RouterOnly = end != c.Port()
 	}

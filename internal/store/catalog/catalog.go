@@ -59,6 +59,8 @@ type Entry struct {
 	// Placing adds to the placement. Placement replaces it, which only a salvage does.
 	Placing   *Placing   `cbor:"80,keyasint,omitempty"`
 	Placement *Placement `cbor:"81,keyasint,omitzero"`
+	// Place needs the third cluster version.
+	Place *event.Placing `cbor:"90,keyasint,omitempty"`
 	// Guard must hold, or the entry does nothing.
 	Guard *Guard `cbor:"30,keyasint,omitempty"`
 }
@@ -210,6 +212,9 @@ func (s *State) do(e *Entry) Outcome {
 	s.events.Put(e.Events...)
 	for _, snapshot := range e.Events {
 		s.newest = max(s.newest, snapshot.FirstSeen)
+	}
+	if e.Place != nil {
+		s.events.Place(*e.Place)
 	}
 	for _, t := range e.Totals {
 		s.events.SetTotal(t)

@@ -44,6 +44,7 @@ func (b *Book) Put(snapshots ...*Event) {
 		}
 		if last := b.Get(e.ID); last != nil {
 			e.Causes = last.Causes // its round of format 1 is read by them
+			e.Placings = last.Placings
 			sameEnd := last.Status == e.Status || last.Status.Live() && e.Status.Live()
 			if e.Total = last.Total; sameEnd && last.Round == e.Round && len(last.Leads) == len(e.Leads) && !joined[e.ID] {
 				e.Revised = last.Revised

@@ -113,6 +113,8 @@ type Event struct {
 	RepairUnseen bool `cbor:"31,keyasint,omitempty"`
 	// Outcome is set as a shown incident settles by age, or as the way back from one that had.
 	Outcome Outcome `cbor:"40,keyasint,omitempty"`
+	// Placings are kept by the Book, and read through RoundOf.
+	Placings []Placing `cbor:"60,keyasint,omitempty"`
 	// Evidence is the pool's note to its successor. Nobody else reads it.
 	Evidence []byte `cbor:"27,keyasint,omitempty"`
 }
@@ -146,13 +148,13 @@ type Round struct {
 func (e *Event) RoundOf(number int) (r Round, known bool) {
 	switch i := len(e.Rounds) - (e.Round - number); {
 	case number == e.Round:
-		return Round{e.Began, e.Opened, e.Closed, e.Leads, e.Cause, e.Suspects, e.RepairUnseen}, true
+		return e.placed(Round{e.Began, e.Opened, e.Closed, e.Leads, e.Cause, e.Suspects, e.RepairUnseen}, number), true
 	case number < e.Round && i >= 0:
 		if r = e.Rounds[i]; len(r.Suspects) == 0 {
 			r.Cause, r.Suspects = e.placeAfter(i)
 			r.Cause.Sure = false
 		}
-		return r, true
+		return e.placed(r, number), true
 	}
 	return r, false
 }
@@ -194,11 +196,13 @@ type Cause struct {
 	ASes []route.ASN `cbor:"3,keyasint,omitempty"`
 	// Sure says that the evidence leaves no other place likely.
 	Sure bool `cbor:"4,keyasint,omitempty"`
+	// Hidden says that traces do not show the place.
+	Hidden bool `cbor:"60,keyasint,omitempty"`
 }
 
 // Equal reports whether two causes say the same.
 func (c Cause) Equal(o Cause) bool {
-	return c.Kind == o.Kind && c.Sure == o.Sure && slices.Equal(c.Ends, o.Ends) && slices.Equal(c.ASes, o.ASes)
+	return c.Kind == o.Kind && c.Sure == o.Sure && c.Hidden == o.Hidden && slices.Equal(c.Ends, o.Ends) && slices.Equal(c.ASes, o.ASes)
 }
 
 // Port returns the end that is on the link itself, or route.Silent if the cause is no link.

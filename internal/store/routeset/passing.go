@@ -49,7 +49,7 @@ func (b *Border) sideUpTo(n Node, edgeOf func(Node) edge) border.Side {
 // Passing returns the paths whose current route crosses a border, either way. The caller owns the result.
 func (s *Set) Passing(b *Border) *roaring.Bitmap {
 	t, o := s.tree, &s.overlay
-	frozen, overlaid := func(n Node) edge { return edge{t.Parent(n), t.HopID(n)} }, func(n Node) edge { return o.nodes[n].edge }
+	frozen, overlaid := t.edgeOf, o.edgeOf
 	var nodes []Node
 	var others []Dest
 	for _, id := range b.hops {

@@ -75,6 +75,7 @@ export function Where({ event, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
   // A dead router that answers from its loopback looks like one link, unless the inventory has that address as a port.
   const far = kind === CauseKind.LINK && cause?.sure && !!cause.movement ? ends.at(-1) : undefined;
   const mayBeItsRouter = far && !far.name && !far.routerOnly && !onlyMoved && !event.routerMessages.length;
+  if (cause?.hidden && !ends.length) return <>Cannot tell: in a tunnel, or among silent routers</>;
   if (!ends.length && !networks.length) return <>No suspect yet</>;
   return (
     <span class="suspects">
