@@ -67,8 +67,8 @@ func (l *Learner) Saw(vp *shard.VantagePoint, d routeset.Dest, old, next route.R
 	}
 	// Most events are so small that all their paths are traced, and nobody asks which. They need no model.
 	if l.asked != nil {
-		guess, basis, _ := l.book().Weigh(detour.Path{VP: vp.Name, Old: old})
-		l.record.add(l.footingOf(basis, d), guess.Admits(next))
+		guess, _ := l.book().Predict(detour.Path{VP: vp.Name, Old: old})
+		l.record.add(l.footingOf(l.book().Weigh(vp.Name, old), d), guess.Admits(next))
 	}
 }
 
@@ -137,7 +137,7 @@ func (l *Learner) doubtful(vp *shard.VantagePoint, untraced *roaring.Bitmap, pat
 		if !ok {
 			continue
 		}
-		_, basis, _ := book.Weigh(detour.Path{VP: vp.Name, Old: old})
+		basis := book.Weigh(vp.Name, old)
 		risk := l.record.risk(l.footingOf(basis, d))
 		if risk < tolerance {
 			continue

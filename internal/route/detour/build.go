@@ -64,8 +64,10 @@ func newModel(detours iter.Seq[*Detour], size int) *model {
 	for i := range b.lessons {
 		b.learn(traceID(i), &b.lessons[i])
 	}
-	m.comers = byRouter(m.routers, b.came)
-	m.visits, m.kin = byRouter(m.routers, b.onwards), byRouter(m.routers, b.crossers)
+	m.used = byRouter(m.routers, slices.DeleteFunc(b.arrivals, func(e entry[linkID]) bool { return m.links[e.item].taken == 0 }))
+	m.comers, m.kin = tracesOf(byRouter(m.routers, b.came), size), tracesOf(byRouter(m.routers, b.crossers), size)
+	m.visits = byRouter(m.routers, b.onwards)
+	m.visitors = crowdsOf(m.visits, size, func(v visit) traceID { return v.trace })
 	for r := range routerID(len(m.routers)) {
 		m.sumUp(r)
 	}
@@ -87,7 +89,7 @@ func (m *model) sumUp(r routerID) {
 	visits := m.visits.of(r)
 	m.routers[r].forks = slices.ContainsFunc(visits, func(v visit) bool { return v.link != visits[0].link })
 	for _, a := range m.in.of(r) {
-		for _, b := range m.in.of(r) {
+		for _, b := range m.used.of(r) {
 			if m.links[a].from == m.links[b].from {
 				m.links[a].beside += m.links[b].taken
 			}

@@ -201,14 +201,13 @@ func (c *composer) passes(ttl int, id linkID) bool {
 
 // alike returns the visits to a router of the traces that share the furthest old router between two TTLs, and its TTL.
 func (c *composer) alike(buf []visit, r routerID, below, least int) ([]visit, int) {
-	visits := c.visits.of(r)
 	if c.probed != none && len(c.hops) < c.TTL {
-		return common(buf, visits, c.kin.of(c.probed)), 0
+		return c.common(buf, r, &c.kin, c.probed), 0
 	}
 	for level := below - 1; level >= least; level-- {
 		for _, shared := range c.at[level] {
 			if shared != none {
-				buf = common(buf, visits, c.kin.of(shared))
+				buf = c.common(buf, r, &c.kin, shared)
 			}
 		}
 		if len(buf) > 0 {

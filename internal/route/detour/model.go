@@ -12,14 +12,15 @@ type model struct {
 	// links begins with one for each name, in the order of their numbers.
 	links   []link
 	routers []router
-	// in holds the links that end at each router.
-	in lists[linkID]
+	// in holds the links that end at each router, and used those of them that new routes cross.
+	in, used lists[linkID]
 	// visits says how each new route goes on from it, in the order of the traces.
-	visits lists[visit]
+	visits   lists[visit]
+	visitors crowds
 	// kin lists the traces that crossed it, before the event or since.
-	kin lists[traceID]
+	kin traces
 	// comers lists those whose new route crosses it.
-	comers lists[traceID]
+	comers traces
 	// copies finds the link that stands for a hop where that follows another router than its own.
 	copies map[follower]linkID
 }
@@ -85,34 +86,4 @@ type visit struct {
 	link  linkID
 	// joined says that the old route lacked the link, and turned that it crossed the router too.
 	joined, turned bool
-}
-
-// common appends the latest visits whose traces are among kin, until there are as many as found can hold.
-func common(found, visits []visit, kin []traceID) []visit {
-	for len(visits) > 0 && len(kin) > 0 && len(found) < cap(found) {
-		switch v, t := visits[len(visits)-1], kin[len(kin)-1]; {
-		case v.trace == t:
-			found, visits, kin = append(found, v), visits[:len(visits)-1], kin[:len(kin)-1]
-		case v.trace > t:
-			visits = upTo(visits, t, func(v visit) traceID { return v.trace })
-		default:
-			kin = upTo(kin, v.trace, func(t traceID) traceID { return t })
-		}
-	}
-	return found
-}
-
-// upTo cuts a list that is in the order of its traces after the last one of t. That is mostly near the end.
-func upTo[T any](list []T, t traceID, trace func(T) traceID) []T {
-	for step := 1; len(list) > 0; {
-		switch i := max(len(list)-step, 0); {
-		case trace(list[i]) > t:
-			list, step = list[:i], 2*step
-		case step == 1:
-			return list
-		default:
-			step = max(step/4, 1)
-		}
-	}
-	return list
 }

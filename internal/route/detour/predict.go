@@ -55,17 +55,18 @@ func (p Prediction) Admits(r route.Route) bool {
 // Predict returns a path's new route. It depends on nothing but the book and the path.
 // Where no trace shows the way on, the route ends with route.Gap.
 func (b *Book) Predict(p Path) (Prediction, bool) {
-	r, _, ok := b.Weigh(p)
-	return r, ok
-}
-
-// Weigh is Predict, and also says what the prediction rests on.
-func (b *Book) Weigh(p Path) (Prediction, Basis, bool) {
 	c := b.model().composer(p)
 	defer c.release()
 	r, ok := c.predict()
 	r.Disputed = ok && c.disputes(r.Stop.Broken())
-	return r, c.basis(ok), ok
+	return r, ok
+}
+
+// Weigh says what the prediction for a path that has had no probe rests on, in a small part of the time.
+func (b *Book) Weigh(vp route.VP, old route.Route) Basis {
+	c := b.model().composer(Path{VP: vp, Old: old})
+	defer c.release()
+	return c.basis(c.walk(wary) || c.walk(eager) || c.walk(rash))
 }
 
 // Complete adds to a path's traced route the hops that only other traces heard, and reports whether there were any.

@@ -11,6 +11,8 @@ import (
 type lattice struct {
 	places []place
 	ways   []way
+	// first holds by TTL one more than the index of its first place, or 0.
+	first [route.MaxHops + 1]int32
 	// networks holds by TTL the AS that a way must be in, or 0.
 	networks [route.MaxHops + 1]route.ASN
 }
@@ -19,6 +21,8 @@ type lattice struct {
 type place struct {
 	router routerID
 	ttl    int
+	// next is like lattice.first, for the place after it at its TTL.
+	next int32
 	// goal says that the rest of the route is known from here.
 	goal bool
 	// anchor is the router at which a way from here is back on the route that was found.
@@ -46,11 +50,13 @@ const (
 func (t *lattice) reset() { *t = lattice{places: t.places[:0], ways: t.ways[:0]} }
 
 func (t *lattice) place(r routerID, ttl int) int {
-	for i := len(t.places) - 1; i >= 0; i-- {
-		if t.places[i].router == r && t.places[i].ttl == ttl {
-			return i
+	at := &t.first[ttl]
+	for ; *at != 0; at = &t.places[*at-1].next {
+		if t.places[*at-1].router == r {
+			return int(*at - 1)
 		}
 	}
+	*at = int32(len(t.places) + 1)
 	t.places = append(t.places, place{router: r, ttl: ttl, by: none, anchor: none})
 	return len(t.places) - 1
 }
@@ -128,14 +134,11 @@ func (c *composer) gather(first int) {
 		top = max(top, p.ttl)
 	}
 	for ttl := top; ttl > first; ttl-- {
-		for to := 0; to < len(t.places); to++ {
-			if t.places[to].ttl != ttl {
-				continue
-			}
+		for to := int(t.first[ttl]) - 1; to >= 0; to = int(t.places[to].next) - 1 {
 			if t.places[to].goal || c.onMain(t.places[to]) {
 				t.places[to].anchor = t.places[to].router
 			}
-			for _, id := range c.in.of(t.places[to].router) {
+			for _, id := range c.used.of(t.places[to].router) {
 				l := &c.links[id]
 				from := ttl - int(l.span)
 				if l.taken == 0 || from < first || c.TTL > from && c.TTL <= ttl && l.hop.Answers() && l.hop != c.Hop {
@@ -269,7 +272,7 @@ func (c *composer) refuted(w *way) bool {
 	}
 	var visits [witnesses]visit
 	var links [witnesses]linkID
-	seen, took, others := common(visits[:0], c.visits.of(from.router), c.comers.of(to.anchor)), 0, links[:0]
+	seen, took, others := c.common(visits[:0], from.router, &c.comers, to.anchor), 0, links[:0]
 	for _, v := range seen {
 		if v.link == w.link {
 			took++
