@@ -263,3 +263,17 @@ shard's version alone. Reading only 8 of the shard's routes saved about a quarte
 - **Borrowing any current route.** After a second failure, the first event's detour took on the second's. Only routes measured
   before the event are borrowed.
 - **Trusting every dark trace.** One trace that a rationing router cut short outranked a hundred good detours.
+
+## The cost of asking which paths to trace
+
+On real servers, `bad-day.yaml` with seed 66002 spent 150 of 1,232 CPU-seconds in `Learner.Wanted`, inside the call for a prober's orders.
+Each vantage point had about 200 paths of each event predicted every second, also when no prediction was in doubt, or the cap refused every trace.
+
+| Change | Why |
+|---|---|
+| `Weigh` only walks the route | Its choices took half the time, and have no bearing on what it rests on |
+| A router's long lists of traces are sets of bits too | Finding the traces that two routers share took 39% of a prediction |
+| The lattice finds its places by TTL, and skips links that no new route takes | Those took 25% |
+| A vantage point's paths are weighed only as fast as they are traced | It falls to 12 a second, and is back at the full rate after three calls |
+
+The first three were not timed alone. Applying the last to a shard of three vantage points or fewer saves little, and it made two stories fail on one seed of ten more than before, so it does not apply there.

@@ -24,6 +24,8 @@ const (
 	tolerance = 0.02
 	// looks is how many paths are weighed for each that may be traced.
 	looks = 12
+	// few vantage points may all have that many weighed each second.
+	few = 3
 	// ownRoom is how much of the book is kept for the shard's own traces, which come later and fit its paths best.
 	ownRoom = 3072
 	// patience is how long a trace that was asked for is counted on.
@@ -44,12 +46,15 @@ type Learner struct {
 	// asked counts by class the traces asked for since askedFrom. It is nil until Wanted is called.
 	asked     map[route.Addr]int
 	askedFrom route.Time
+	// came counts the traces from each vantage point since Wanted was last called for it.
+	came    map[int]int
+	weighed uint64
 }
 
 // NewLearner takes a function that returns the book to which what is drained gets added, or nil while there is none.
 // Origins may be nil.
 func NewLearner(state *shard.State, origins *asn.Table, book func() *detour.Book) *Learner {
-	return &Learner{state: state, origins: origins, book: book, seen: sightings{}, rng: rand.New(rand.NewPCG(1, 1))}
+	return &Learner{state: state, origins: origins, book: book, seen: sightings{}, came: map[int]int{}, rng: rand.New(rand.NewPCG(1, 1))}
 }
 
 // Saw takes the trace of a path that the event has moved.
@@ -57,6 +62,9 @@ func (l *Learner) Saw(vp *shard.VantagePoint, d routeset.Dest, old, next route.R
 	way, moved := detour.Traced(vp.Name, old, next, l.origins)
 	if !moved || l.full() {
 		return
+	}
+	if n, ok := l.came[vp.Index]; ok {
+		l.came[vp.Index] = n + 1
 	}
 	rarest := l.seen.add(way)
 	if worthKeeping(rarest) {
@@ -104,6 +112,11 @@ func (l *Learner) Wanted(now route.Time, vp *shard.VantagePoint, untraced *roari
 	if l.asked == nil || now.Sub(l.askedFrom) >= patience {
 		l.asked, l.askedFrom = map[route.Addr]int{}, now
 	}
+	// Mostly there is no doubt left, or no probe to spare. So beyond a few vantage points, weighing is paid for by the traces that were made.
+	if came, ok := l.came[vp.Index]; ok && len(l.came) > few {
+		n = min(n, 1+2*came)
+	}
+	l.came[vp.Index] = 0
 	classes := l.doubtful(vp, untraced, n*looks)
 	worth := func(c class) float64 { return c.errors / float64(1+l.asked[c.name]) }
 	slices.SortStableFunc(classes, func(a, b class) int { return cmp.Compare(worth(b), worth(a)) })
@@ -113,6 +126,12 @@ func (l *Learner) Wanted(now route.Time, vp *shard.VantagePoint, untraced *roari
 		l.asked[c.name]++
 	}
 	return wanted
+}
+
+// Weighed returns how many paths Wanted has weighed since the last call.
+func (l *Learner) Weighed() (paths uint64) {
+	paths, l.weighed = l.weighed, 0
+	return paths
 }
 
 // class is some paths that leave the map at one hop, so that a trace of one would help the others.
@@ -138,6 +157,7 @@ func (l *Learner) doubtful(vp *shard.VantagePoint, untraced *roaring.Bitmap, pat
 			continue
 		}
 		basis := book.Weigh(vp.Name, old)
+		l.weighed++
 		risk := l.record.risk(l.footingOf(basis, d))
 		if risk < tolerance {
 			continue

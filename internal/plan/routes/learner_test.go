@@ -23,21 +23,30 @@ func before(n int) route.Route {
 	return route.Route{Hops: []route.Addr{addr(0, 1), addr(0, 2), addr(0, 3), addr(1, n%50), addr(2, n%50), addr(9, n)}, Stop: route.Reached}
 }
 
+var start = route.TimeOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
+
+// newLearner returns a learner with an empty book, and a shard whose paths are all as before.
+func newLearner(vps ...route.VP) (*shard.State, *routes.Learner, *detour.Book) {
+	state, rows := shard.NewInMemory()
+	entry := &shard.Entry{Now: start}
+	for n := range paths {
+		for _, vp := range vps {
+			entry.Records = append(entry.Records, route.Record{VP: vp, Dest: addr(9, n), Trace: route.Trace{Route: before(n), At: start}})
+		}
+	}
+	state.Do(entry, rows)
+	book := &detour.Book{}
+	return state, routes.NewLearner(state, nil, func() *detour.Book { return book }), book
+}
+
 // learn traces what a learner wants for a minute, and returns how many traces that took and the share of right predictions.
 func learn(t *testing.T, after func(n int) route.Route) (traces int, right float64) {
 	t.Helper()
-	now := route.TimeOf(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))
-	state, rows := shard.NewInMemory()
-	entry := &shard.Entry{Now: now}
-	for n := range paths {
-		entry.Records = append(entry.Records, route.Record{VP: "vp", Dest: addr(9, n), Trace: route.Trace{Route: before(n), At: now}})
-	}
-	state.Do(entry, rows)
-	vp, book := state.VP("vp"), &detour.Book{}
-	learner := routes.NewLearner(state, nil, func() *detour.Book { return book })
+	state, learner, book := newLearner("vp")
+	vp := state.VP("vp")
 	number := func(d routeset.Dest) int { a := state.Table().Addr(d); return int(a[14])<<8 | int(a[15]) }
 	for second := range 60 {
-		wanted := learner.Wanted(now.Add(time.Duration(second)*time.Second), vp, vp.Routes.Tracked(), 30)
+		wanted := learner.Wanted(start.Add(time.Duration(second)*time.Second), vp, vp.Routes.Tracked(), 30)
 		if len(wanted) > 30 || second == 59 && len(wanted) > 0 {
 			t.Errorf("%d traces are wanted after %d s", len(wanted), second)
 		}
@@ -116,5 +125,17 @@ func TestRepeatedTracesAreThinnedAndANewWayIsAlwaysNews(t *testing.T) {
 	see(0, 1)
 	if kept, news := len(learner.Drain()), len(learner.News()); kept != 1 || news != 1 {
 		t.Errorf("of one trace on a new way, %d are kept and %d are news", kept, news)
+	}
+}
+
+func TestFewPathsAreWeighedWhileNoneIsTraced(t *testing.T) {
+	state, learner, _ := newLearner("a", "b", "c", "d", "e")
+	for second := range 60 {
+		for _, vp := range state.VPs() {
+			learner.Wanted(start.Add(time.Duration(second)*time.Second), vp, vp.Routes.Tracked(), 30)
+		}
+	}
+	if n := learner.Weighed(); n == 0 || n > 5*1200 {
+		t.Errorf("%d paths of five vantage points were weighed in a minute", n)
 	}
 }

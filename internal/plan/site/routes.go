@@ -64,7 +64,7 @@ func (a *Holding) want(now route.Time) {
 	// Half a minute of the routes' share traces them all. The others are left to the predictions until the event has lasted.
 	if int(untraced.GetCardinality()) > 30*n && now.Sub(e.Began) < term.Pursuit {
 		a.wanted = e.Routes().Wanted(now, a.v.VantagePoint, untraced, n)
-		p.Worked(uint64(300 * n))
+		p.Worked(25 * e.Routes().Weighed())
 		return
 	}
 	a.tracingAll = true
