@@ -17,7 +17,8 @@ func (v *VantagePoint) heedUnsent(d routeset.Dest, at route.Time) {
 
 // heedManner doubts a route if a check finds that one of its hops has begun or ceased to refuse packets, and reports whether so.
 func (v *VantagePoint) heedManner(d routeset.Dest, check probe.Result) bool {
-	if check.Manner == probe.Unsaid {
+	// Nearly every check is admitted on a route that no hop refuses, which shows without reading the hops.
+	if check.Manner == probe.Unsaid || check.Manner != probe.Refused && v.Routes.Ending(d).Stop() != route.Unreachable {
 		return false
 	}
 	r, _ := v.Routes.Route(d, make([]route.Addr, 0, route.MaxHops+1))
