@@ -3,7 +3,10 @@ package query
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"math"
+	"net/netip"
 	"weak"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -70,6 +73,9 @@ func (r *read) matchingEverywhere(f filter) (destSet, error) {
 	if f.anyDest() {
 		return destSet{}, nil
 	}
+	if f.AS == 0 && len(f.Labels) == 0 {
+		return r.within(f.Prefix)
+	}
 	key, now := matchKey{filter: sha256.Sum256(fmt.Appendf(nil, "%v %d %q", f.Prefix, f.AS, f.Labels))}, matches{dests: roaring.New()}
 	if err := r.hold(func(s *shard.State) error {
 		key.numbering = weak.Make(s.Table())
@@ -96,4 +102,28 @@ func (r *read) matchingEverywhere(f filter) (destSet, error) {
 		r.matches.Add(key, now)
 	}
 	return destSet{now.dests}, err
+}
+
+// within returns the destinations in a prefix. That is too quick to need the cache, which every path's history would flush.
+func (r *read) within(prefix netip.Prefix) (destSet, error) {
+	found := roaring.New()
+	var addrs []route.Addr
+	err := r.hold(func(s *shard.State) error {
+		if !prefix.IsSingleIP() {
+			_, addrs = s.Table().Numbered()
+		} else if d, ok := s.Table().DestOf(route.AddrOf(prefix.Addr())); ok && prefix.Contains(s.Table().Addr(d).IP()) {
+			found.Add(uint32(d))
+		}
+		return nil
+	})
+	// The first test is on whole words, and leaves few for the second.
+	bits := prefix.Bits() + 128 - prefix.Addr().BitLen()
+	first, high, low := route.AddrOf(prefix.Addr()), ^(uint64(math.MaxUint64) >> bits), ^(uint64(math.MaxUint64) >> max(bits-64, 0))
+	differ := func(a, b []byte) uint64 { return binary.BigEndian.Uint64(a) ^ binary.BigEndian.Uint64(b) }
+	for d := range addrs {
+		if a := &addrs[d]; differ(a[8:], first[8:])&low|differ(a[:], first[:])&high == 0 && prefix.Contains(a.IP()) {
+			found.Add(uint32(d))
+		}
+	}
+	return destSet{found}, err
 }

@@ -28,17 +28,46 @@ func TestAFilterThatIsAskedAgainSeesNewLabelsAndDestinations(t *testing.T) {
 
 func TestAFilterForgetsTheNumbersOfAShardThatWasEmptied(t *testing.T) {
 	both(t, func(t *testing.T, w *world, s *query.Service) {
-		listed := func() string {
-			filter := &api.PathFilter{VantagePoint: string(vpName(0)), Prefix: dest(5).String() + "/32"}
-			return must(s.ListPaths(t.Context(), &api.ListPathsRequest{Filter: filter})).GetPaths()[0].GetDestination()
+		fifth := map[string]string{"place": "fifth"}
+		w.cat.Do(&catalog.Entry{Labels: []catalog.Labelled{{Dest: dest(5), Labels: fifth}}})
+		check := func(when string) {
+			for _, filter := range []*api.PathFilter{{Prefix: dest(5).String() + "/32"}, {Labels: fifth}} {
+				filter.VantagePoint = string(vpName(0))
+				want(t, when, must(s.ListPaths(t.Context(), &api.ListPathsRequest{Filter: filter})).GetPaths()[0].GetDestination(), dest(5).String())
+			}
 		}
-		want(t, "at first", listed(), dest(5).String())
+		check("at first")
 		if err := w.states[0].Load(shard.NewMemRows()); err != nil {
 			t.Fatal(err)
 		}
 		for i := range dests {
 			w.do(0, shard.Entry{Tracking: &shard.Tracking{VPs: []route.VP{vpName(0)}, Add: []route.Addr{dest(dests - 1 - i)}}})
 		}
-		want(t, "numbered afresh", listed(), dest(5).String())
+		check("numbered afresh")
+	})
+}
+
+func TestAPrefixOfAnyLengthHasJustItsOwnDestinations(t *testing.T) {
+	both(t, func(t *testing.T, w *world, s *query.Service) {
+		var all []route.Addr
+		for _, text := range []string{"2001:db8::1", "2001:db8::2", "2001:db8::8000:0:0:1", "2001:db8:0:1::1", "2a00::1", "203.0.113.7"} {
+			all = append(all, must(route.ParseAddr(text)))
+		}
+		w.do(0, shard.Entry{Tracking: &shard.Tracking{VPs: []route.VP{vpName(0)}, Add: all}})
+		for i := range dests {
+			all = append(all, dest(i))
+		}
+		for _, base := range []route.Addr{all[0], dest(5)} {
+			for bits := range base.IP().BitLen() + 1 {
+				prefix, inside := must(base.IP().Prefix(bits)), 0
+				for _, a := range all {
+					if prefix.Contains(a.IP()) {
+						inside++
+					}
+				}
+				filter := &api.PathFilter{VantagePoint: string(vpName(0)), Prefix: prefix.String()}
+				want(t, prefix.String(), int(must(s.CountPaths(t.Context(), &api.ListPathsRequest{Filter: filter})).GetPaths()), inside)
+			}
+		}
 	})
 }

@@ -33,7 +33,7 @@ func (p *Paths) With(at route.Time, routed, excluded, unsent *roaring.Bitmap) *P
 	covered := roaring.AndNot(routed, excluded)
 	lasting := map[Reason]*roaring.Bitmap{Excluded: roaring.And(routed, excluded), Removed: roaring.AndNot(p.known(), routed), Blind: roaring.And(covered, unsent)}
 	covered.AndNot(unsent)
-	next, changed := &Paths{Covered: covered, Allowed: p.Allowed}, !covered.Equals(p.Covered)
+	next, changed := &Paths{Covered: covered, Allowed: p.Allowed}, !roaring.Xor(covered, p.Covered).IsEmpty() // Equals compares runs with other containers one by one
 	for _, g := range p.Gaps {
 		if g.To == forever {
 			over := roaring.AndNot(g.Paths, lasting[g.Reason])
