@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/admit"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -77,9 +78,11 @@ func pruneBefore(daysWithData []route.Time, retain int, newest route.Time) route
 func (s *Server) LeadsCatalog() bool { return s.replicas.catalog.term.Load().live() }
 
 // ReadCatalog calls read with the catalog up to date and held still, and returns the time at which it was current.
-func (s *Server) ReadCatalog(ctx context.Context, read func(*catalog.State)) (route.Time, error) {
-	asOf, err := s.replicas.FreshCatalog(ctx)
-	if err == nil {
+func (s *Server) ReadCatalog(ctx context.Context, read func(*catalog.State)) (asOf route.Time, err error) {
+	if err = admit.Aside(ctx, func() (err error) {
+		asOf, err = s.replicas.FreshCatalog(ctx)
+		return err
+	}); err == nil {
 		s.replicas.Catalog(read)
 	}
 	return asOf, err

@@ -167,3 +167,45 @@ func TestABusyServerTakesOneImportAtATime(t *testing.T) {
 		}
 	})
 }
+
+// A read takes a core for a millisecond, after waiting for a quorum.
+func TestWaitingForAQuorumTakesNoTurn(t *testing.T) {
+	const quorum, work, callers = 30 * time.Millisecond, time.Millisecond, 200
+	synctest.Test(t, func(t *testing.T) {
+		d := New(2 * lightBurst)
+		waitsFor(d, time.Second, 5*time.Second, true)
+		var working atomic.Int64
+		serve := d.WrapUnary(func(ctx context.Context, _ connect.AnyRequest) (connect.AnyResponse, error) {
+			if err := Aside(ctx, func() error { time.Sleep(quorum); return nil }); err != nil {
+				return nil, err
+			}
+			defer working.Add(-1)
+			if n := working.Add(1); n > 1 {
+				t.Errorf("%d reads are at work in a lane for one", n)
+			}
+			time.Sleep(work)
+			return connect.NewResponse(&api.Ack{}), nil
+		})
+		var all sync.WaitGroup
+		var refused atomic.Int64
+		began, ask := time.Now(), func() {
+			if _, err := serve(t.Context(), request{spec: read(api.ChangewatchListPathsProcedure)}); err != nil {
+				refused.Add(1)
+			}
+		}
+		for range callers {
+			all.Go(ask)
+		}
+		if all.Wait(); refused.Load() > 0 || time.Since(began) != quorum+callers*work {
+			t.Errorf("%d were refused, and the rest took %v", refused.Load(), time.Since(began))
+		}
+		// More than the core can take are still refused in time.
+		began = time.Now()
+		for range 10 * callers {
+			all.Go(ask)
+		}
+		if all.Wait(); refused.Load() < 4*callers || time.Since(began) > quorum+readQueueFor+work {
+			t.Errorf("of a flood, %d were refused after %v", refused.Load(), time.Since(began))
+		}
+	})
+}

@@ -31,6 +31,8 @@ type lane struct {
 type queue struct {
 	method  string
 	waiting []chan struct{}
+	// begun counts those at the front that have been inside before.
+	begun int
 }
 
 func newLane(least, most float64, queueFor time.Duration) *lane {
@@ -51,7 +53,11 @@ func (l *lane) adjust(busy bool) {
 
 // enter reports whether a call got its turn. If so, leave must follow.
 func (l *lane) enter(ctx context.Context, method string, cost int) bool {
-	turn := l.join(method, l.light.AllowN(time.Now(), cost))
+	return l.await(ctx, l.join(method, l.light.AllowN(time.Now(), cost), false), l.queueFor)
+}
+
+// await waits for what join returned, for some time at most.
+func (l *lane) await(ctx context.Context, turn chan struct{}, most time.Duration) bool {
 	if turn == nil {
 		return true
 	}
@@ -59,7 +65,7 @@ func (l *lane) enter(ctx context.Context, method string, cost int) bool {
 	case <-turn:
 		return true
 	case <-ctx.Done():
-	case <-time.After(l.queueFor):
+	case <-time.After(most):
 	}
 	if !l.withdraw(turn) {
 		l.leave()
@@ -68,7 +74,8 @@ func (l *lane) enter(ctx context.Context, method string, cost int) bool {
 }
 
 // join returns nil if the call may go ahead, and otherwise a channel that is closed when it may.
-func (l *lane) join(method string, light bool) chan struct{} {
+// One that has begun goes before those of its method that have not.
+func (l *lane) join(method string, light, begun bool) chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if light || l.hasRoom() {
@@ -79,8 +86,12 @@ func (l *lane) join(method string, light bool) chan struct{} {
 	if i < 0 {
 		i, l.queues = len(l.queues), append(l.queues, &queue{method: method})
 	}
-	turn := make(chan struct{})
-	l.queues[i].waiting = append(l.queues[i].waiting, turn)
+	q, turn := l.queues[i], make(chan struct{})
+	if begun {
+		q.waiting, q.begun = slices.Insert(q.waiting, q.begun, turn), q.begun+1
+	} else {
+		q.waiting = append(q.waiting, turn)
+	}
 	return turn
 }
 
@@ -90,6 +101,9 @@ func (l *lane) withdraw(turn chan struct{}) bool {
 	defer l.mu.Unlock()
 	for i, q := range l.queues {
 		if place := slices.Index(q.waiting, turn); place >= 0 {
+			if place < q.begun {
+				q.begun--
+			}
 			if q.waiting = slices.Delete(q.waiting, place, place+1); len(q.waiting) == 0 {
 				l.queues = slices.Delete(l.queues, i, i+1)
 			}
@@ -118,6 +132,7 @@ func (l *lane) letIn() {
 		q := l.queues[0]
 		l.occupy()
 		close(q.waiting[0])
+		q.begun = max(q.begun-1, 0)
 		if l.queues, q.waiting = l.queues[1:], q.waiting[1:]; len(q.waiting) > 0 {
 			l.queues = append(l.queues, q)
 		}

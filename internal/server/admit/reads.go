@@ -19,14 +19,18 @@ const (
 )
 
 // laneOf returns a read's lane, and how many shards it may ask.
-func (d *Door) laneOf(method string) (l *lane, shards int) {
-	switch method {
+func (d *Door) laneOf(req connect.AnyRequest) (l *lane, shards int) {
+	switch req.Spec().Procedure {
 	case api.ChangewatchGetRouteProcedure, api.ChangewatchGetHistoryProcedure, api.ChangewatchDiffRoutesProcedure,
 		api.ChangewatchExplainPathProcedure, api.ChangewatchListExclusionsProcedure, api.ChangewatchListWindowsProcedure:
 		return d.short, 1
 	// These tell an operator what is wrong with the cluster, and what has newly gone wrong in the network.
 	case api.ChangewatchGetStatusProcedure, api.ChangewatchListAlertsProcedure, api.ChangewatchGetMembershipProcedure:
 		return d.short, len(d.importing.All())
+	case api.ChangewatchGetEventProcedure:
+		if r := req.Any().(*api.GetEventRequest); r.GetTop() == 0 && r.GetFilter() == nil && !r.GetEffect() && !r.GetWatched() {
+			return d.short, len(d.importing.All())
+		}
 	}
 	return d.long, len(d.importing.All())
 }
@@ -35,11 +39,13 @@ func (d *Door) laneOf(method string) (l *lane, shards int) {
 func (d *Door) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		if spec := req.Spec(); spec.IdempotencyLevel == connect.IdempotencyNoSideEffects {
-			l, shards := d.laneOf(spec.Procedure)
-			if !l.enter(ctx, spec.Procedure, shards) {
-				return nil, tooBusy("read", readQueueFor)
+			l, shards := d.laneOf(req)
+			s := &seat{lane: l, method: spec.Procedure, light: l.light.AllowN(time.Now(), shards), patience: readQueueFor}
+			if err := s.take(ctx, false); err != nil {
+				return nil, err
 			}
-			defer l.leave()
+			defer s.giveUp(true)
+			ctx = context.WithValue(ctx, seatKey{}, s)
 		}
 		return next(ctx, req)
 	}

@@ -103,6 +103,9 @@ func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
+	if e := s.event(event.ID(req.GetId())); e != nil && !e.Counted() && req.GetRound() == 0 && req.GetTop() == 0 && f.empty() {
+		a.warm(a.shardsOf("")) // while the catalog is asked for the event
+	}
 	e, err := a.findEvent(req.GetId(), req.GetRound())
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/admit"
 )
 
 // Call is a question to some shards, on its way to a server that holds the first, and probably the rest.
@@ -76,8 +77,11 @@ func (o op[Req, Res]) forward(a *answer, to string, shards []int, req func(index
 	// What comes back is put together, and has names added, from the catalog here.
 	answers, confirmed := make([]*Res, len(shards)), a.confirmCatalog()
 	for len(call.Parts) > 0 {
-		reply, err := a.store.Forward(a.ctx, call)
-		if err != nil {
+		var reply *Reply
+		if err := admit.Aside(a.ctx, func() (err error) {
+			reply, err = a.store.Forward(a.ctx, call)
+			return err
+		}); err != nil {
 			return nil, err
 		}
 		left := &Call{Op: o.name}

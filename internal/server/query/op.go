@@ -14,6 +14,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/server/admit"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
@@ -130,14 +131,16 @@ func (a *answer) read(index int) (*read, error) {
 		return nil, a.unlocated
 	}
 	confirmed := a.confirmCatalog()
-	asOf, err := a.freshShard(index)
-	if err == nil {
-		err = confirmed()
-	}
-	if err != nil {
+	if err := admit.Aside(a.ctx, func() error {
+		asOf, err := a.freshShard(index)
+		if err != nil {
+			return err
+		}
+		a.drawsOn(asOf)
+		return confirmed()
+	}); err != nil {
 		return nil, err
 	}
-	a.drawsOn(asOf)
 	return &read{a.Service, a.ctx, index, nil}, nil
 }
 
@@ -191,7 +194,7 @@ func (a *answer) asOf() *timestamppb.Timestamp { return wire.Stamp(a.age()) }
 
 // catalog calls read with the catalog up to date and held still.
 func (a *answer) catalog(read func(*catalog.State)) error {
-	err := a.freshCatalog()
+	err := admit.Aside(a.ctx, a.freshCatalog)
 	if err == nil {
 		a.mu.Lock()
 		if a.confirming == nil {
