@@ -157,7 +157,7 @@ func (s *Server) routes() {
 	s.mux.HandleFunc("GET "+gate.ProfilesPath+"profile", pprof.Profile)
 	s.mux.HandleFunc("GET "+gate.ProfilesPath+"trace", pprof.Trace)
 	s.mux.Handle(replica.Path, s.replicas.node.Handler())
-	link.Sync.Handle(s.mux, maxSyncRequest, metrics.Timed(s.metrics, string(link.Sync), s.gate.OwnOnly(s.serveProber)))
+	link.HandleSync(s.mux, maxSyncRequest, s.guarded, metrics.Timed(s.metrics, string(link.Sync), s.gate.OwnOnly(s.serveProber)))
 	// Every call between servers has its protocol's version in its path.
 	for _, path := range []string{"/replica/", "/peer/"} {
 		s.mux.Handle(path, health(func(context.Context) error {
@@ -174,6 +174,11 @@ func (s *Server) routes() {
 		_, err := s.replicas.FreshCatalog(ctx)
 		return err
 	}))
+}
+
+// guarded lets through only the requests that this server may answer.
+func (s *Server) guarded(next http.Handler) http.Handler {
+	return s.replicas.hearCallers(s.gate.Wrap(s.unlessOutgrown(s.unlessSucceeded(next))))
 }
 
 // Run serves until ctx ends, and then hands over what it leads and closes the data directory.
@@ -196,7 +201,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.feeds.Run(work) })
 	workers.Go(func() { s.door.Run(work) })
 
-	web, served := httpServer(work, s.cfg, withGrownStack(s.replicas.hearCallers(s.gate.Wrap(s.unlessOutgrown(s.unlessSucceeded(s.mux)))))), make(chan error, 1)
+	web, served := httpServer(work, s.cfg, withGrownStack(s.guarded(s.mux))), make(chan error, 1)
 	workers.Go(func() {
 		if s.cfg.listenTLS != nil {
 			served <- web.ServeTLS(wanted.Listener(s.listener), "", "")

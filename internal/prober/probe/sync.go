@@ -183,6 +183,8 @@ type SyncReply struct {
 	RelayedTo string `cbor:"41,keyasint,omitempty"`
 	// Servers names the cluster's members.
 	Servers []string `cbor:"42,keyasint,omitempty"`
+	// Line offers to take further calls on one long request.
+	Line bool `cbor:"43,keyasint,omitempty"`
 }
 
 // IPVersions is a set of IP versions.

@@ -17,8 +17,11 @@ type Method[Req, Res any] string
 
 // Handle serves the method with f. It refuses a request of more than maxBytes.
 func (m Method[Req, Res]) Handle(mux *http.ServeMux, maxBytes int, f func(context.Context, *Req) (*Res, error)) {
-	mux.Handle(string(m), connect.NewUnaryHandlerSimple(string(m), f,
-		connect.WithCodec(cborCodec{}), connect.WithReadMaxBytes(maxBytes), connect.WithCompression("gzip", nil, nil)))
+	mux.Handle(string(m), m.handler(maxBytes, f))
+}
+
+func (m Method[Req, Res]) handler(maxBytes int, f func(context.Context, *Req) (*Res, error)) http.Handler {
+	return connect.NewUnaryHandlerSimple(string(m), f, connect.WithCodec(cborCodec{}), connect.WithReadMaxBytes(maxBytes), connect.WithCompression("gzip", nil, nil))
 }
 
 // Call calls the method at one server. It calls again only if the Net's way there is cut and another is found.

@@ -40,6 +40,8 @@ type Prober struct {
 	servers []string
 	turn    int
 	server  string
+	// line is set once a server has offered one.
+	line *line
 	// silent is the last server that gave no answer at all. It is not tried again unless another names it, or a call succeeds.
 	silent string
 	// took is how long the last reply took.
@@ -58,8 +60,9 @@ func NewProber(servers []string, n *Net) *Prober {
 }
 
 // Sync makes one attempt. After an error, the next one goes to the leader that was named, or else the next server.
-func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncReply, error) {
-	ctx, giveUp := context.WithCancelCause(ctx)
+// A connection may be kept for later attempts until life ends.
+func (p *Prober) Sync(life context.Context, req *probe.SyncRequest) (*probe.SyncReply, error) {
+	ctx, giveUp := context.WithCancelCause(life)
 	defer giveUp(nil)
 	silence := time.AfterFunc(syncTimeout, func() { giveUp(context.DeadlineExceeded) })
 	defer silence.Stop()
@@ -76,10 +79,13 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 		giveUp(NotLeader(leader))
 	})
 	defer doubt.Stop()
-	reply, err := Sync.Call(onProgress(ctx, func() { silence.Reset(syncTimeout) }), p.net, asked, req)
+	reply, err := p.call(ctx, req, func() { silence.Reset(syncTimeout) })
 	p.unreached.note(asked, began, err == nil || connect.IsWireError(err))
 	if p.took = 0; err == nil {
 		p.took, p.silent, p.served, p.turns = time.Since(began), "", time.Now(), 0
+		if reply.Line && p.line == nil {
+			p.line = newLine(life, p.net, asked)
+		}
 		if reply.Servers != nil {
 			p.listed = began
 			p.Members.set(reply.Servers)
@@ -99,6 +105,26 @@ func (p *Prober) Sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 		err = connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
 	}
 	return nil, fmt.Errorf("%s: %w", asked, err)
+}
+
+// call makes an ordinary call if there is no line, or that has broken. To a leader it is then as if a reply had been lost.
+func (p *Prober) call(ctx context.Context, req *probe.SyncRequest, heard func()) (*probe.SyncReply, error) {
+	if p.line != nil && (p.line.server != p.server || p.line.life.Err() != nil) {
+		p.hangUp()
+	}
+	if p.line != nil && p.line.open.Load() {
+		reply, err := p.line.call(ctx, req, heard)
+		if err == nil || connect.IsWireError(err) {
+			return reply, err
+		}
+		p.hangUp()
+	}
+	return Sync.Call(onProgress(ctx, heard), p.net, p.server, req)
+}
+
+func (p *Prober) hangUp() {
+	p.line.close()
+	p.line = nil
 }
 
 // neighbours returns the few configured servers that follow one.
