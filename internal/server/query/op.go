@@ -106,6 +106,8 @@ type answer struct {
 	warming map[int]func() (route.Time, error)
 	// confirming waits until the catalog has been brought up to date for this answer. It is nil until that has begun.
 	confirming func() error
+	// once says that this confirmation will do for the whole answer, which looks up nothing that a shard has named.
+	once bool
 }
 
 func (s *Service) begin(ctx context.Context) *answer { return &answer{Service: s, ctx: ctx} }
@@ -156,6 +158,14 @@ func (a *answer) confirmCatalog() (wait func() error) {
 	return a.confirming
 }
 
+// awaitCatalog brings the catalog up to date.
+func (a *answer) awaitCatalog() error {
+	if a.once {
+		return admit.Aside(a.ctx, a.confirmCatalog())
+	}
+	return admit.Aside(a.ctx, a.freshCatalog)
+}
+
 func (a *answer) freshCatalog() error {
 	asOf, err := a.store.FreshCatalog(a.ctx)
 	if errors.Is(err, ErrElsewhere) { // which would have the question passed on
@@ -194,7 +204,7 @@ func (a *answer) asOf() *timestamppb.Timestamp { return wire.Stamp(a.age()) }
 
 // catalog calls read with the catalog up to date and held still.
 func (a *answer) catalog(read func(*catalog.State)) error {
-	err := admit.Aside(a.ctx, a.freshCatalog)
+	err := a.awaitCatalog()
 	if err == nil {
 		a.mu.Lock()
 		if a.confirming == nil {

@@ -38,6 +38,11 @@ func (s *Service) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*
 	}
 	q := search{since: instant(req.GetSince()), until: instant(req.GetUntil()), least: req.GetMinPaths()}
 	a, res := s.begin(ctx), &api.ListEventsResponse{}
+	// Every path's history comes through here, so one wait for a quorum serves all the steps below.
+	a.once = true
+	if index, placed := s.placement().Shards[route.VP(req.GetFilter().GetVantagePoint())]; placed {
+		a.warm([]int{index})
+	}
 	if q.filter, err = a.parseFilter(req.GetFilter()); err != nil {
 		return nil, err
 	}

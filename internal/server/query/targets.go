@@ -35,7 +35,7 @@ func (a *answer) targetsOf(rows ...target.Row) (dests []route.Addr, err error) {
 	if !slices.ContainsFunc(rows, func(row target.Row) bool { return !row.Fixed() }) {
 		return dests, nil
 	}
-	if err := a.freshCatalog(); err != nil {
+	if err := a.awaitCatalog(); err != nil {
 		return nil, err
 	}
 	a.store.Catalog(func(c *catalog.State) {
@@ -52,7 +52,7 @@ func (a *answer) targetsOf(rows ...target.Row) (dests []route.Addr, err error) {
 // withStandIn has the target of the listed prefix around a filter's addresses answer for them, unless it is routed separately.
 // It takes their place if none of them has been a destination, and otherwise joins them as the filter's StandIn.
 func (a *answer) withStandIn(f filter) (filter, error) {
-	if err := a.freshCatalog(); err != nil {
+	if err := a.awaitCatalog(); err != nil {
 		return f, err
 	}
 	asked := route.AddrOf(f.Prefix.Addr())
