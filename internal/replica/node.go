@@ -149,6 +149,7 @@ type Node struct {
 	cfg         Config
 	disk        *disk.Disk
 	groups      growing.List[*Group]
+	arrivals    arrivals
 	roster      atomic.Pointer[roster.Roster]
 	writes      queue[*core.Write]
 	transports  [traffics]*http.Transport
@@ -196,6 +197,7 @@ func Open(cfg Config) (*Node, error) {
 		links: map[linkKey]*link{}, reach: reach.New(roster.IDOf(cfg.Name)), started: time.Now(),
 	}
 	n.pacer, n.gatherer = time.AfterFunc(0, n.nudge), time.AfterFunc(0, n.nudge)
+	n.arrivals.beat = time.AfterFunc(0, n.readersDue)
 	n.ways.Store(&map[string]*way{})
 	transport, ok := cfg.Client.Transport.(*http.Transport)
 	if !ok {
@@ -311,9 +313,7 @@ func (n *Node) run() {
 
 // flush passes new reads to the core, and hands out its work. It never blocks.
 func (n *Node) flush(c *core.Node) {
-	for _, g := range n.groups.All() {
-		g.admit(c)
-	}
+	n.admitReaders(c)
 	if n.gathering {
 		n.gathering = false
 		n.gatherer.Stop()

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"changewatch.dev/changewatch/internal/replica/core"
@@ -14,6 +15,11 @@ import (
 const (
 	// roundEvery spaces the rounds that confirm reads of a large cluster's catalog.
 	roundEvery = 8 * time.Millisecond
+	// While over crowd readers wait at once, and for crowdedFor after, they are confirmed on a beat. A round costs
+	// far more than a read does, and all groups' rounds of one beat share their packets. A lone reader never waits for it.
+	crowd       = 2
+	crowdedFor  = 100 * time.Millisecond
+	crowdedBeat = 4 * time.Millisecond
 	// readersKept bounds a group's requests under way.
 	readersKept = 1 << 15
 )
@@ -84,6 +90,12 @@ type readers struct {
 // Read returns once the machine reflects every entry that was committed before the call.
 // Without a majority it waits until ctx ends, or tens of thousands of later calls are waiting.
 func (g *Group) Read(ctx context.Context) error {
+	if a := &g.node.arrivals; g.id == Catalog { // which every answer reads once
+		defer a.waiting.Add(-1)
+		if a.waiting.Add(1) > crowd {
+			a.crowdedUntil.Store(int64(g.node.mono() + crowdedFor))
+		}
+	}
 	r := g.join()
 	select {
 	case <-r.ready:
@@ -101,9 +113,43 @@ func (g *Group) join() *readers {
 			return r
 		}
 		if r := (&readers{ready: make(chan struct{})}); g.arriving.CompareAndSwap(nil, r) {
-			g.node.nudge()
+			g.node.announce()
 			return r
 		}
+	}
+}
+
+// arrivals is what readers tell the node.
+type arrivals struct {
+	waiting, crowdedUntil atomic.Int64
+	// announced is set from when some group has new readers until the node has been round all groups. It does so once due is set.
+	announced, due atomic.Bool
+	beat           *time.Timer
+}
+
+// announce has the node admit new readers, now or at the next beat.
+func (n *Node) announce() {
+	switch a, now := &n.arrivals, n.mono(); {
+	case a.announced.Swap(true):
+	case int64(now) < a.crowdedUntil.Load():
+		a.beat.Reset(crowdedBeat - now%crowdedBeat)
+	default:
+		n.readersDue()
+	}
+}
+
+func (n *Node) readersDue() {
+	n.arrivals.due.Store(true)
+	n.nudge()
+}
+
+func (n *Node) admitReaders(c *core.Node) {
+	if !n.arrivals.due.Swap(false) {
+		return
+	}
+	n.arrivals.announced.Store(false)
+	for _, g := range n.groups.All() {
+		g.admit(c)
 	}
 }
 
