@@ -114,6 +114,7 @@ func (c *cluster) listen(name string) {
 	c.must(err)
 	handler := &atomic.Pointer[http.Handler]{}
 	web := &http.Server{Protocols: cleartext(), HTTP2: replica.HTTP2(), ReadHeaderTimeout: patience}
+	web.Protocols.SetHTTP1(true)
 	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.Body = severable{r.Body, r.Context(), func() bool {
 			severed := c.severed.Load()

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ type link struct {
 	way     *way
 	kind    traffic
 	packets chan *parcel
+	// common says that it goes straight to its server, with all groups' packets.
+	common bool
 	// loaded is when it was last given a large packet.
 	loaded time.Time
 }
@@ -54,6 +57,7 @@ func (n *Node) link(key linkKey) *link {
 		if key.via != 0 {
 			l.way = n.way(l.to)
 		}
+		l.common = key.via == 0 && (key.lane == 0 || key.lane == sharedLane)
 		n.links[key] = l
 		n.workers.Go(l.run)
 	}
@@ -76,7 +80,11 @@ func (l *link) run() {
 		case <-life.Done():
 			return
 		}
-		err := l.stream(first)
+		pulses := l.pulses()
+		err := l.stream(first, pulses)
+		if l.pulses() != pulses { // it ended so as to change its protocol
+			continue
+		}
 		if l.kind == urgentTraffic && life.Err() == nil && time.Since(complained) > time.Minute {
 			complained = time.Now()
 			l.node.cfg.Log.Warn("cannot reach a server", "server", l.to, "error", err)
@@ -91,10 +99,12 @@ func (l *link) run() {
 // feed is the body of a link's request. The request's own goroutine takes packets from it, which saves waking another.
 type feed struct {
 	*link
-	ctx   context.Context
-	end   context.CancelFunc
-	next  *parcel
-	ready bytes.Buffer
+	ctx  context.Context
+	end  context.CancelFunc
+	next *parcel
+	// pulsed is what pulses said when the request began.
+	pulsed bool
+	ready  bytes.Buffer
 	// said is the list of incarnations that was last sent. It is most of a packet, and is left out while it stays the same.
 	said []store.Incarnation
 	// due is when the next packets may leave.
@@ -116,6 +126,9 @@ func (f *feed) fill() error {
 		f.ready = bytes.Buffer{}
 	}
 	time.Sleep(time.Until(f.due))
+	if f.next == nil && f.pulses() != f.pulsed {
+		return io.EOF
+	}
 	if f.next == nil {
 		select {
 		case f.next = <-f.packets:
@@ -156,11 +169,14 @@ func (f *feed) Close() error {
 }
 
 // stream sends packets until the request fails.
-func (l *link) stream(first *parcel) error {
-	f := &feed{link: l, next: first}
+func (l *link) stream(first *parcel, pulsed bool) error {
+	f := &feed{link: l, next: first, pulsed: pulsed}
 	ctx, cancel := context.WithCancel(l.node.life)
 	defer cancel()
 	f.ctx, f.end = context.WithCancel(ctx)
+	if pulsed {
+		return l.streamWithPulse(ctx, f)
+	}
 	response, err := l.node.call(ctx, l.kind, l.way, l.to, http.MethodPost, packetsPath, f)
 	if err != nil {
 		return err

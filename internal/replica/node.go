@@ -88,7 +88,7 @@ type Config struct {
 	// JoinOnly keeps an empty server from founding a cluster.
 	JoinOnly bool
 	// Client reaches the other servers. Its Transport must be an *http.Transport that speaks HTTP/2
-	// with the settings of HTTP2. The node uses copies of that.
+	// with the settings of HTTP2. The node uses copies of that, one of them in HTTP/1.
 	Client *http.Client
 	// Machine is called once for each group, in order: by Open, or when the group is first heard of. It must not call the node. The Observer may be nil.
 	Machine func(*Group) (kv.Machine, Observer)
@@ -153,6 +153,7 @@ type Node struct {
 	roster      atomic.Pointer[roster.Roster]
 	writes      queue[*core.Write]
 	transports  [traffics]*http.Transport
+	plain       *http.Transport           // in HTTP/1
 	relays      [traffics]*http.Transport // for what goes through a third server, which must not hold up that one's own
 	ways        atomic.Pointer[map[string]*way]
 	members     atomic.Pointer[roster.Members]
@@ -206,6 +207,7 @@ func Open(cfg Config) (*Node, error) {
 	for i := range n.transports {
 		n.transports[i], n.relays[i] = clone(transport), clone(transport)
 	}
+	n.plain = inHTTP1(transport)
 	n.failed, n.fail = context.WithCancelCause(context.Background())
 	n.life, n.end = context.WithCancel(n.failed)
 	n.close = sync.OnceValue(n.shutDown)

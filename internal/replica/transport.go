@@ -76,7 +76,7 @@ func clone(t *http.Transport) *http.Transport {
 // Handler serves the other servers. It believes them, so the HTTP server must admit no one else to Path.
 func (n *Node) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+packetsPath, n.serve(n.receivePackets))
+	mux.HandleFunc("POST "+packetsPath, n.servePackets)
 	mux.Handle("POST "+snapshotPath, n.serve(n.receiveSnapshot))
 	mux.HandleFunc("POST "+backupPath+"/{group}", n.serveBackup)
 	mux.HandleFunc(relayPath+"/{traffic}/{server}/{path...}", n.serveRelay)
@@ -147,14 +147,17 @@ func (n *Node) receive(c *core.Node, p *parcel) {
 
 // call makes one request of another server, and returns the body of a good response.
 func (n *Node) call(ctx context.Context, kind traffic, w *way, to, method, path string, body io.Reader) (io.ReadCloser, error) {
+	if relay := w.prefix(to, kind); relay != "" {
+		return n.request(ctx, n.relays[kind], relay, to, method, path, body)
+	}
+	return n.request(ctx, n.transports[kind], n.Address(to), to, method, path, body)
+}
+
+func (n *Node) request(ctx context.Context, transport *http.Transport, base, to, method, path string, body io.Reader) (io.ReadCloser, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	connecting := time.AfterFunc(connectLimit, func() { giveUp(errors.New("no connection could be made in time")) })
 	defer connecting.Stop()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connecting.Stop() }})
-	base, transport := w.prefix(to, kind), n.relays[kind]
-	if base == "" {
-		base, transport = n.Address(to), n.transports[kind]
-	}
 	request, err := http.NewRequestWithContext(ctx, method, base+path, body)
 	if err != nil {
 		return nil, err
