@@ -102,7 +102,9 @@ func tellCatalog[Req, Res any](ctx context.Context, s *Server, method link.Metho
 }
 
 func (s *Server) exchange(ctx context.Context, report *lead.Report) *lead.News {
-	return tellCatalog(ctx, s, exchangeReport, s.exchangeHere, report)
+	return s.mirror.Exchange(s.replicas.mono(), report, func(r *lead.Report) *lead.News {
+		return tellCatalog(ctx, s, exchangeReport, s.exchangeHere, r)
+	})
 }
 
 func (s *Server) exchangeHere(_ context.Context, report *lead.Report) (news *lead.News, err error) {

@@ -59,6 +59,8 @@ type Server struct {
 	// pool and adder are set while this server leads the catalog.
 	pool  atomic.Pointer[lead.Pool]
 	adder atomic.Pointer[lead.Adder]
+	// mirror serves the shards that it leads.
+	mirror lead.Mirror
 	// planners bounds those that run at once to three eighths of the cores. They all get the same news together, and
 	// Go looks for what has come from the network only on an idle core. deciders keeps some of those cores for making orders.
 	planners, deciders chan struct{}

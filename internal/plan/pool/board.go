@@ -35,7 +35,7 @@ type board struct {
 }
 
 func (b *board) post(now route.Time, by author, bulletin Bulletin) {
-	if bulletin.size() > 0 {
+	if bulletin.Number = b.first + len(b.postings); bulletin.size() > 0 {
 		b.postings, b.size = append(b.postings, posting{bulletin, by, now}), b.size+bulletin.size()
 	}
 	for len(b.postings) > 0 && (b.size > boardSize || now.Sub(b.postings[0].at) > BulletinLife) {

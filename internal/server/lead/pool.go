@@ -70,6 +70,9 @@ func (p *Pool) Broken() bool {
 // Exchange answers a shard's leader, or returns nil if the Pool is Broken.
 func (p *Pool) Exchange(now route.Time, r *Report) (news *News) {
 	p.with(func() { news = p.pool.Exchange(now, r) })
+	if news != nil && news.Own != nil && r.Held != nil {
+		news.abridge(*r.Held)
+	}
 	return news
 }
 

@@ -61,6 +61,8 @@ type Report struct {
 	Own *pool.Report `cbor:"1,keyasint,omitempty"`
 	// Other is a Strategy's, in a form of its own.
 	Other []byte `cbor:"2,keyasint,omitempty"`
+	// Held is what its server's Mirror has.
+	Held *Contents `cbor:"3,keyasint,omitempty"`
 }
 
 // News is the pool's answer.
@@ -68,6 +70,8 @@ type News struct {
 	Own *pool.News `cbor:"1,keyasint,omitempty"`
 	// Other is a Strategy's, as in Report.
 	Other [][]byte `cbor:"2,keyasint,omitempty"`
+	// Whole, if set, names all of Own's bulletins and roll calls. Those that are Held are left out of that.
+	Whole *Contents `cbor:"3,keyasint,omitempty"`
 }
 
 type ownPlanner struct{ *plan.Planner }
