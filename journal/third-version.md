@@ -32,6 +32,7 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | How long a prober had been [quiet](bugs/gap-began-at-last-call.md) | `Quiet` in `Heard` and in `Stops` | A gap begins at the last call |
 | A cause that traces do not show | `Place` in a catalog's entry, and `Event.Placings` | The pool's guess stands |
 | [A split](roots.md) | `Lead.Parted` and `Site.From` in an event, and `Move.From` in a shard's decisions | Events merge, and are never split |
+| Raft's packets in HTTP/1, with a pulse | Nothing | They go in HTTP/2, since a server of 0.4.0 sends no pulse |
 
 ## Sent at any version
 
@@ -50,3 +51,5 @@ Release 0.4.0 passes over each of these, and none is in a log.
 | `Listed` in a sighting | One path alone makes no event |
 | `Homeless` in the pool's news | The next failure undoes the way back from a settled one |
 | `Withheld` in a prober's call, and a trail's `Last` | As before |
+| `Line` in the reply to a prober | Each call is a request of its own |
+| `Held` in a shard's report, and `Whole` in the pool's news | The news leaves nothing out |
