@@ -907,7 +907,7 @@ func (x *Report) GetHtml() string {
 type Alert struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The event that raised it. It stays the same if that event is merged into another.
-	// An alert about vantage points that are not heard has an id that no event has, and its description's event has the id 0.
+	// An alert about vantage points that are not heard, or about foreign routes, has an id that no event has, and its description's event has the id 0.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The rules that have matched.
 	Rules    []string               `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
@@ -920,7 +920,9 @@ type Alert struct {
 	Summary string `protobuf:"bytes,6,opt,name=summary,proto3" json:"summary,omitempty"`
 	Details string `protobuf:"bytes,7,opt,name=details,proto3" json:"details,omitempty"`
 	// What the lines were made from, as it was then. It has no graphs and no progress.
-	Description   *Description `protobuf:"bytes,8,opt,name=description,proto3" json:"description,omitempty"`
+	Description *Description `protobuf:"bytes,8,opt,name=description,proto3" json:"description,omitempty"`
+	// Set if it is about routes that BGP shows in customers' prefixes. No probe has then had a say.
+	ForeignRoutes *ForeignRoutes `protobuf:"bytes,9,opt,name=foreign_routes,json=foreignRoutes,proto3,oneof" json:"foreign_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1011,6 +1013,189 @@ func (x *Alert) GetDescription() *Description {
 	return nil
 }
 
+func (x *Alert) GetForeignRoutes() *ForeignRoutes {
+	if x != nil {
+		return x.ForeignRoutes
+	}
+	return nil
+}
+
+// ForeignRoutes lead into customers' prefixes from an origin, or through an upstream, that is not expected.
+type ForeignRoutes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many prefixes had one when they were last counted.
+	Prefixes uint32 `protobuf:"varint,1,opt,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// At most 64.
+	Routes        []*ForeignRoute `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForeignRoutes) Reset() {
+	*x = ForeignRoutes{}
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForeignRoutes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForeignRoutes) ProtoMessage() {}
+
+func (x *ForeignRoutes) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForeignRoutes.ProtoReflect.Descriptor instead.
+func (*ForeignRoutes) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ForeignRoutes) GetPrefixes() uint32 {
+	if x != nil {
+		return x.Prefixes
+	}
+	return 0
+}
+
+func (x *ForeignRoutes) GetRoutes() []*ForeignRoute {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+type ForeignRoute struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The end of its AS path. The upstream is zero if the origin is your neighbour.
+	Origin   uint32 `protobuf:"varint,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Upstream uint32 `protobuf:"varint,3,opt,name=upstream,proto3" json:"upstream,omitempty"`
+	// The customer's prefix that it is or lies in, and the labels of that.
+	Within         string            `protobuf:"bytes,4,opt,name=within,proto3" json:"within,omitempty"`
+	Labels         map[string]string `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ExpectedOrigin uint32            `protobuf:"varint,6,opt,name=expected_origin,json=expectedOrigin,proto3" json:"expected_origin,omitempty"`
+	// The first 8, besides your own networks.
+	ExpectedUpstreams []uint32 `protobuf:"varint,7,rep,packed,name=expected_upstreams,json=expectedUpstreams,proto3" json:"expected_upstreams,omitempty"`
+	// A router that has it, and its neighbour that sent it. That is empty for a Loc-RIB.
+	Router string `protobuf:"bytes,8,opt,name=router,proto3" json:"router,omitempty"`
+	Peer   string `protobuf:"bytes,9,opt,name=peer,proto3" json:"peer,omitempty"`
+	// The address that is probed in it meanwhile, if any.
+	Target        string `protobuf:"bytes,10,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForeignRoute) Reset() {
+	*x = ForeignRoute{}
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForeignRoute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForeignRoute) ProtoMessage() {}
+
+func (x *ForeignRoute) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForeignRoute.ProtoReflect.Descriptor instead.
+func (*ForeignRoute) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ForeignRoute) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ForeignRoute) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *ForeignRoute) GetUpstream() uint32 {
+	if x != nil {
+		return x.Upstream
+	}
+	return 0
+}
+
+func (x *ForeignRoute) GetWithin() string {
+	if x != nil {
+		return x.Within
+	}
+	return ""
+}
+
+func (x *ForeignRoute) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *ForeignRoute) GetExpectedOrigin() uint32 {
+	if x != nil {
+		return x.ExpectedOrigin
+	}
+	return 0
+}
+
+func (x *ForeignRoute) GetExpectedUpstreams() []uint32 {
+	if x != nil {
+		return x.ExpectedUpstreams
+	}
+	return nil
+}
+
+func (x *ForeignRoute) GetRouter() string {
+	if x != nil {
+		return x.Router
+	}
+	return ""
+}
+
+func (x *ForeignRoute) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *ForeignRoute) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
 // Notice is the body of a webhook.
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1034,7 +1219,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[9]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1231,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[9]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1244,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{9}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Notice) GetId() string {
@@ -1150,7 +1335,7 @@ type Missed struct {
 
 func (x *Missed) Reset() {
 	*x = Missed{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[10]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1347,7 @@ func (x *Missed) String() string {
 func (*Missed) ProtoMessage() {}
 
 func (x *Missed) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[10]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1360,7 @@ func (x *Missed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missed.ProtoReflect.Descriptor instead.
 func (*Missed) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{10}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Missed) GetNotices() uint32 {
@@ -1228,7 +1413,7 @@ type ListAlertsRequest struct {
 
 func (x *ListAlertsRequest) Reset() {
 	*x = ListAlertsRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[11]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1425,7 @@ func (x *ListAlertsRequest) String() string {
 func (*ListAlertsRequest) ProtoMessage() {}
 
 func (x *ListAlertsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[11]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1438,7 @@ func (x *ListAlertsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlertsRequest.ProtoReflect.Descriptor instead.
 func (*ListAlertsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{11}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{13}
 }
 
 type ListAlertsResponse struct {
@@ -1278,7 +1463,7 @@ type ListAlertsResponse struct {
 
 func (x *ListAlertsResponse) Reset() {
 	*x = ListAlertsResponse{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[12]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1475,7 @@ func (x *ListAlertsResponse) String() string {
 func (*ListAlertsResponse) ProtoMessage() {}
 
 func (x *ListAlertsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[12]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1488,7 @@ func (x *ListAlertsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlertsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlertsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{12}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListAlertsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1374,7 +1559,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[13]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1571,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[13]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1584,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{13}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Backlog) GetReceiver() string {
@@ -1446,7 +1631,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[14]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1643,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[14]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1656,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{14}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Window) GetName() string {
@@ -1553,7 +1738,7 @@ type Aftermath struct {
 
 func (x *Aftermath) Reset() {
 	*x = Aftermath{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[15]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1750,7 @@ func (x *Aftermath) String() string {
 func (*Aftermath) ProtoMessage() {}
 
 func (x *Aftermath) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[15]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1763,7 @@ func (x *Aftermath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aftermath.ProtoReflect.Descriptor instead.
 func (*Aftermath) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{15}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Aftermath) GetAt() *timestamppb.Timestamp {
@@ -1622,7 +1807,7 @@ type SetWindowRequest struct {
 
 func (x *SetWindowRequest) Reset() {
 	*x = SetWindowRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[16]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1819,7 @@ func (x *SetWindowRequest) String() string {
 func (*SetWindowRequest) ProtoMessage() {}
 
 func (x *SetWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[16]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1832,7 @@ func (x *SetWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWindowRequest.ProtoReflect.Descriptor instead.
 func (*SetWindowRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{16}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetWindowRequest) GetWindow() *Window {
@@ -1674,7 +1859,7 @@ type EndWindowRequest struct {
 
 func (x *EndWindowRequest) Reset() {
 	*x = EndWindowRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[17]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1871,7 @@ func (x *EndWindowRequest) String() string {
 func (*EndWindowRequest) ProtoMessage() {}
 
 func (x *EndWindowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[17]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1884,7 @@ func (x *EndWindowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndWindowRequest.ProtoReflect.Descriptor instead.
 func (*EndWindowRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{17}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EndWindowRequest) GetName() string {
@@ -1717,7 +1902,7 @@ type ListWindowsRequest struct {
 
 func (x *ListWindowsRequest) Reset() {
 	*x = ListWindowsRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[18]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1914,7 @@ func (x *ListWindowsRequest) String() string {
 func (*ListWindowsRequest) ProtoMessage() {}
 
 func (x *ListWindowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[18]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1927,7 @@ func (x *ListWindowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWindowsRequest.ProtoReflect.Descriptor instead.
 func (*ListWindowsRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{18}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{20}
 }
 
 type ListWindowsResponse struct {
@@ -1756,7 +1941,7 @@ type ListWindowsResponse struct {
 
 func (x *ListWindowsResponse) Reset() {
 	*x = ListWindowsResponse{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[19]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1953,7 @@ func (x *ListWindowsResponse) String() string {
 func (*ListWindowsResponse) ProtoMessage() {}
 
 func (x *ListWindowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[19]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1966,7 @@ func (x *ListWindowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWindowsResponse.ProtoReflect.Descriptor instead.
 func (*ListWindowsResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{19}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListWindowsResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1820,7 +2005,7 @@ type ListUnreturnedRequest struct {
 
 func (x *ListUnreturnedRequest) Reset() {
 	*x = ListUnreturnedRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[20]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2017,7 @@ func (x *ListUnreturnedRequest) String() string {
 func (*ListUnreturnedRequest) ProtoMessage() {}
 
 func (x *ListUnreturnedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[20]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2030,7 @@ func (x *ListUnreturnedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUnreturnedRequest.ProtoReflect.Descriptor instead.
 func (*ListUnreturnedRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{20}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListUnreturnedRequest) GetWindow() string {
@@ -1914,7 +2099,7 @@ type SetInventoryRequest struct {
 
 func (x *SetInventoryRequest) Reset() {
 	*x = SetInventoryRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[21]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2111,7 @@ func (x *SetInventoryRequest) String() string {
 func (*SetInventoryRequest) ProtoMessage() {}
 
 func (x *SetInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[21]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2124,7 @@ func (x *SetInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInventoryRequest.ProtoReflect.Descriptor instead.
 func (*SetInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{21}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetInventoryRequest) GetInterfaces() []*Interface {
@@ -1963,7 +2148,7 @@ type Interface struct {
 
 func (x *Interface) Reset() {
 	*x = Interface{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[22]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2160,7 @@ func (x *Interface) String() string {
 func (*Interface) ProtoMessage() {}
 
 func (x *Interface) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[22]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2173,7 @@ func (x *Interface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Interface.ProtoReflect.Descriptor instead.
 func (*Interface) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{22}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Interface) GetAddress() string {
@@ -2041,7 +2226,7 @@ type ListInventoryRequest struct {
 
 func (x *ListInventoryRequest) Reset() {
 	*x = ListInventoryRequest{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[23]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2238,7 @@ func (x *ListInventoryRequest) String() string {
 func (*ListInventoryRequest) ProtoMessage() {}
 
 func (x *ListInventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[23]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2251,7 @@ func (x *ListInventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInventoryRequest.ProtoReflect.Descriptor instead.
 func (*ListInventoryRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{23}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListInventoryRequest) GetSearch() string {
@@ -2110,7 +2295,7 @@ type ListInventoryResponse struct {
 
 func (x *ListInventoryResponse) Reset() {
 	*x = ListInventoryResponse{}
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[24]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2307,7 @@ func (x *ListInventoryResponse) String() string {
 func (*ListInventoryResponse) ProtoMessage() {}
 
 func (x *ListInventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_oncall_proto_msgTypes[24]
+	mi := &file_changewatch_v1_oncall_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2320,7 @@ func (x *ListInventoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInventoryResponse.ProtoReflect.Descriptor instead.
 func (*ListInventoryResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{24}
+	return file_changewatch_v1_oncall_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListInventoryResponse) GetAsOf() *timestamppb.Timestamp {
@@ -2227,7 +2412,7 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x06closed\x18\x05 \x01(\bR\x06closed\"M\n" +
 	"\x06Report\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x12\n" +
-	"\x04html\x18\x02 \x01(\tR\x04html\"\xb4\x02\n" +
+	"\x04html\x18\x02 \x01(\tR\x04html\"\x92\x03\n" +
 	"\x05Alert\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05rules\x18\x02 \x03(\tR\x05rules\x127\n" +
@@ -2236,7 +2421,27 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\voccurrences\x18\x05 \x01(\rR\voccurrences\x12\x18\n" +
 	"\asummary\x18\x06 \x01(\tR\asummary\x12\x18\n" +
 	"\adetails\x18\a \x01(\tR\adetails\x12=\n" +
-	"\vdescription\x18\b \x01(\v2\x1b.changewatch.v1.DescriptionR\vdescription\"\x9a\x03\n" +
+	"\vdescription\x18\b \x01(\v2\x1b.changewatch.v1.DescriptionR\vdescription\x12I\n" +
+	"\x0eforeign_routes\x18\t \x01(\v2\x1d.changewatch.v1.ForeignRoutesH\x00R\rforeignRoutes\x88\x01\x01B\x11\n" +
+	"\x0f_foreign_routes\"a\n" +
+	"\rForeignRoutes\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x01(\rR\bprefixes\x124\n" +
+	"\x06routes\x18\x02 \x03(\v2\x1c.changewatch.v1.ForeignRouteR\x06routes\"\x8b\x03\n" +
+	"\fForeignRoute\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x1a\n" +
+	"\bupstream\x18\x03 \x01(\rR\bupstream\x12\x16\n" +
+	"\x06within\x18\x04 \x01(\tR\x06within\x12@\n" +
+	"\x06labels\x18\x05 \x03(\v2(.changewatch.v1.ForeignRoute.LabelsEntryR\x06labels\x12'\n" +
+	"\x0fexpected_origin\x18\x06 \x01(\rR\x0eexpectedOrigin\x12-\n" +
+	"\x12expected_upstreams\x18\a \x03(\rR\x11expectedUpstreams\x12\x16\n" +
+	"\x06router\x18\b \x01(\tR\x06router\x12\x12\n" +
+	"\x04peer\x18\t \x01(\tR\x04peer\x12\x16\n" +
+	"\x06target\x18\n" +
+	" \x01(\tR\x06target\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9a\x03\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.changewatch.v1.NoticeKindR\x04kind\x12*\n" +
@@ -2365,7 +2570,7 @@ func file_changewatch_v1_oncall_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_oncall_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_changewatch_v1_oncall_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_changewatch_v1_oncall_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_changewatch_v1_oncall_proto_goTypes = []any{
 	(NodeKind)(0),                 // 0: changewatch.v1.NodeKind
 	(LinkKind)(0),                 // 1: changewatch.v1.LinkKind
@@ -2379,37 +2584,40 @@ var file_changewatch_v1_oncall_proto_goTypes = []any{
 	(*Progress)(nil),              // 9: changewatch.v1.Progress
 	(*Report)(nil),                // 10: changewatch.v1.Report
 	(*Alert)(nil),                 // 11: changewatch.v1.Alert
-	(*Notice)(nil),                // 12: changewatch.v1.Notice
-	(*Missed)(nil),                // 13: changewatch.v1.Missed
-	(*ListAlertsRequest)(nil),     // 14: changewatch.v1.ListAlertsRequest
-	(*ListAlertsResponse)(nil),    // 15: changewatch.v1.ListAlertsResponse
-	(*Backlog)(nil),               // 16: changewatch.v1.Backlog
-	(*Window)(nil),                // 17: changewatch.v1.Window
-	(*Aftermath)(nil),             // 18: changewatch.v1.Aftermath
-	(*SetWindowRequest)(nil),      // 19: changewatch.v1.SetWindowRequest
-	(*EndWindowRequest)(nil),      // 20: changewatch.v1.EndWindowRequest
-	(*ListWindowsRequest)(nil),    // 21: changewatch.v1.ListWindowsRequest
-	(*ListWindowsResponse)(nil),   // 22: changewatch.v1.ListWindowsResponse
-	(*ListUnreturnedRequest)(nil), // 23: changewatch.v1.ListUnreturnedRequest
-	(*SetInventoryRequest)(nil),   // 24: changewatch.v1.SetInventoryRequest
-	(*Interface)(nil),             // 25: changewatch.v1.Interface
-	(*ListInventoryRequest)(nil),  // 26: changewatch.v1.ListInventoryRequest
-	(*ListInventoryResponse)(nil), // 27: changewatch.v1.ListInventoryResponse
-	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
-	(*Event)(nil),                 // 29: changewatch.v1.Event
-	(*Change)(nil),                // 30: changewatch.v1.Change
-	(*Recovery)(nil),              // 31: changewatch.v1.Recovery
-	(*Watched)(nil),               // 32: changewatch.v1.Watched
-	(*LeftOut)(nil),               // 33: changewatch.v1.LeftOut
-	(*Slowdown)(nil),              // 34: changewatch.v1.Slowdown
-	(*Degradation)(nil),           // 35: changewatch.v1.Degradation
-	(*PathKey)(nil),               // 36: changewatch.v1.PathKey
-	(*durationpb.Duration)(nil),   // 37: google.protobuf.Duration
-	(*PathFilter)(nil),            // 38: changewatch.v1.PathFilter
+	(*ForeignRoutes)(nil),         // 12: changewatch.v1.ForeignRoutes
+	(*ForeignRoute)(nil),          // 13: changewatch.v1.ForeignRoute
+	(*Notice)(nil),                // 14: changewatch.v1.Notice
+	(*Missed)(nil),                // 15: changewatch.v1.Missed
+	(*ListAlertsRequest)(nil),     // 16: changewatch.v1.ListAlertsRequest
+	(*ListAlertsResponse)(nil),    // 17: changewatch.v1.ListAlertsResponse
+	(*Backlog)(nil),               // 18: changewatch.v1.Backlog
+	(*Window)(nil),                // 19: changewatch.v1.Window
+	(*Aftermath)(nil),             // 20: changewatch.v1.Aftermath
+	(*SetWindowRequest)(nil),      // 21: changewatch.v1.SetWindowRequest
+	(*EndWindowRequest)(nil),      // 22: changewatch.v1.EndWindowRequest
+	(*ListWindowsRequest)(nil),    // 23: changewatch.v1.ListWindowsRequest
+	(*ListWindowsResponse)(nil),   // 24: changewatch.v1.ListWindowsResponse
+	(*ListUnreturnedRequest)(nil), // 25: changewatch.v1.ListUnreturnedRequest
+	(*SetInventoryRequest)(nil),   // 26: changewatch.v1.SetInventoryRequest
+	(*Interface)(nil),             // 27: changewatch.v1.Interface
+	(*ListInventoryRequest)(nil),  // 28: changewatch.v1.ListInventoryRequest
+	(*ListInventoryResponse)(nil), // 29: changewatch.v1.ListInventoryResponse
+	nil,                           // 30: changewatch.v1.ForeignRoute.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(*Event)(nil),                 // 32: changewatch.v1.Event
+	(*Change)(nil),                // 33: changewatch.v1.Change
+	(*Recovery)(nil),              // 34: changewatch.v1.Recovery
+	(*Watched)(nil),               // 35: changewatch.v1.Watched
+	(*LeftOut)(nil),               // 36: changewatch.v1.LeftOut
+	(*Slowdown)(nil),              // 37: changewatch.v1.Slowdown
+	(*Degradation)(nil),           // 38: changewatch.v1.Degradation
+	(*PathKey)(nil),               // 39: changewatch.v1.PathKey
+	(*durationpb.Duration)(nil),   // 40: google.protobuf.Duration
+	(*PathFilter)(nil),            // 41: changewatch.v1.PathFilter
 }
 var file_changewatch_v1_oncall_proto_depIdxs = []int32{
-	28, // 0: changewatch.v1.Description.as_of:type_name -> google.protobuf.Timestamp
-	29, // 1: changewatch.v1.Description.event:type_name -> changewatch.v1.Event
+	31, // 0: changewatch.v1.Description.as_of:type_name -> google.protobuf.Timestamp
+	32, // 1: changewatch.v1.Description.event:type_name -> changewatch.v1.Event
 	5,  // 2: changewatch.v1.Description.all:type_name -> changewatch.v1.Impact
 	5,  // 3: changewatch.v1.Description.vantage_points:type_name -> changewatch.v1.Impact
 	5,  // 4: changewatch.v1.Description.origins:type_name -> changewatch.v1.Impact
@@ -2417,55 +2625,58 @@ var file_changewatch_v1_oncall_proto_depIdxs = []int32{
 	6,  // 6: changewatch.v1.Description.routers:type_name -> changewatch.v1.Graph
 	6,  // 7: changewatch.v1.Description.networks:type_name -> changewatch.v1.Graph
 	9,  // 8: changewatch.v1.Description.progress:type_name -> changewatch.v1.Progress
-	30, // 9: changewatch.v1.Description.example:type_name -> changewatch.v1.Change
-	31, // 10: changewatch.v1.Description.recovery:type_name -> changewatch.v1.Recovery
-	32, // 11: changewatch.v1.Description.watched:type_name -> changewatch.v1.Watched
-	33, // 12: changewatch.v1.Description.left_out:type_name -> changewatch.v1.LeftOut
-	34, // 13: changewatch.v1.Impact.slower:type_name -> changewatch.v1.Slowdown
+	33, // 9: changewatch.v1.Description.example:type_name -> changewatch.v1.Change
+	34, // 10: changewatch.v1.Description.recovery:type_name -> changewatch.v1.Recovery
+	35, // 11: changewatch.v1.Description.watched:type_name -> changewatch.v1.Watched
+	36, // 12: changewatch.v1.Description.left_out:type_name -> changewatch.v1.LeftOut
+	37, // 13: changewatch.v1.Impact.slower:type_name -> changewatch.v1.Slowdown
 	7,  // 14: changewatch.v1.Graph.nodes:type_name -> changewatch.v1.GraphNode
 	8,  // 15: changewatch.v1.Graph.links:type_name -> changewatch.v1.GraphLink
 	0,  // 16: changewatch.v1.GraphNode.kind:type_name -> changewatch.v1.NodeKind
 	1,  // 17: changewatch.v1.GraphLink.kind:type_name -> changewatch.v1.LinkKind
-	28, // 18: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
-	28, // 19: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
-	28, // 20: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
-	28, // 21: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
+	31, // 18: changewatch.v1.Progress.at:type_name -> google.protobuf.Timestamp
+	31, // 19: changewatch.v1.Report.as_of:type_name -> google.protobuf.Timestamp
+	31, // 20: changewatch.v1.Alert.opened_at:type_name -> google.protobuf.Timestamp
+	31, // 21: changewatch.v1.Alert.closed_at:type_name -> google.protobuf.Timestamp
 	4,  // 22: changewatch.v1.Alert.description:type_name -> changewatch.v1.Description
-	2,  // 23: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
-	28, // 24: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
-	11, // 25: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
-	17, // 26: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
-	13, // 27: changewatch.v1.Notice.missed:type_name -> changewatch.v1.Missed
-	35, // 28: changewatch.v1.Notice.degradation:type_name -> changewatch.v1.Degradation
-	28, // 29: changewatch.v1.Missed.first:type_name -> google.protobuf.Timestamp
-	28, // 30: changewatch.v1.Missed.last:type_name -> google.protobuf.Timestamp
-	28, // 31: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
-	11, // 32: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
-	16, // 33: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
-	17, // 34: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
-	16, // 35: changewatch.v1.ListAlertsResponse.given_up:type_name -> changewatch.v1.Backlog
-	28, // 36: changewatch.v1.ListAlertsResponse.partial_since:type_name -> google.protobuf.Timestamp
-	35, // 37: changewatch.v1.ListAlertsResponse.degraded:type_name -> changewatch.v1.Degradation
-	17, // 38: changewatch.v1.ListAlertsResponse.not_back_closed:type_name -> changewatch.v1.Window
-	28, // 39: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
-	28, // 40: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
-	28, // 41: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
-	18, // 42: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
-	28, // 43: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
-	36, // 44: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
-	17, // 45: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
-	37, // 46: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
-	28, // 47: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
-	17, // 48: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
-	38, // 49: changewatch.v1.ListUnreturnedRequest.filter:type_name -> changewatch.v1.PathFilter
-	25, // 50: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
-	28, // 51: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	25, // 52: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	12, // 23: changewatch.v1.Alert.foreign_routes:type_name -> changewatch.v1.ForeignRoutes
+	13, // 24: changewatch.v1.ForeignRoutes.routes:type_name -> changewatch.v1.ForeignRoute
+	30, // 25: changewatch.v1.ForeignRoute.labels:type_name -> changewatch.v1.ForeignRoute.LabelsEntry
+	2,  // 26: changewatch.v1.Notice.kind:type_name -> changewatch.v1.NoticeKind
+	31, // 27: changewatch.v1.Notice.at:type_name -> google.protobuf.Timestamp
+	11, // 28: changewatch.v1.Notice.alert:type_name -> changewatch.v1.Alert
+	19, // 29: changewatch.v1.Notice.window:type_name -> changewatch.v1.Window
+	15, // 30: changewatch.v1.Notice.missed:type_name -> changewatch.v1.Missed
+	38, // 31: changewatch.v1.Notice.degradation:type_name -> changewatch.v1.Degradation
+	31, // 32: changewatch.v1.Missed.first:type_name -> google.protobuf.Timestamp
+	31, // 33: changewatch.v1.Missed.last:type_name -> google.protobuf.Timestamp
+	31, // 34: changewatch.v1.ListAlertsResponse.as_of:type_name -> google.protobuf.Timestamp
+	11, // 35: changewatch.v1.ListAlertsResponse.alerts:type_name -> changewatch.v1.Alert
+	18, // 36: changewatch.v1.ListAlertsResponse.backlogs:type_name -> changewatch.v1.Backlog
+	19, // 37: changewatch.v1.ListAlertsResponse.not_back:type_name -> changewatch.v1.Window
+	18, // 38: changewatch.v1.ListAlertsResponse.given_up:type_name -> changewatch.v1.Backlog
+	31, // 39: changewatch.v1.ListAlertsResponse.partial_since:type_name -> google.protobuf.Timestamp
+	38, // 40: changewatch.v1.ListAlertsResponse.degraded:type_name -> changewatch.v1.Degradation
+	19, // 41: changewatch.v1.ListAlertsResponse.not_back_closed:type_name -> changewatch.v1.Window
+	31, // 42: changewatch.v1.Backlog.oldest:type_name -> google.protobuf.Timestamp
+	31, // 43: changewatch.v1.Window.start:type_name -> google.protobuf.Timestamp
+	31, // 44: changewatch.v1.Window.end:type_name -> google.protobuf.Timestamp
+	20, // 45: changewatch.v1.Window.aftermath:type_name -> changewatch.v1.Aftermath
+	31, // 46: changewatch.v1.Aftermath.at:type_name -> google.protobuf.Timestamp
+	39, // 47: changewatch.v1.Aftermath.examples:type_name -> changewatch.v1.PathKey
+	19, // 48: changewatch.v1.SetWindowRequest.window:type_name -> changewatch.v1.Window
+	40, // 49: changewatch.v1.SetWindowRequest.length:type_name -> google.protobuf.Duration
+	31, // 50: changewatch.v1.ListWindowsResponse.as_of:type_name -> google.protobuf.Timestamp
+	19, // 51: changewatch.v1.ListWindowsResponse.windows:type_name -> changewatch.v1.Window
+	41, // 52: changewatch.v1.ListUnreturnedRequest.filter:type_name -> changewatch.v1.PathFilter
+	27, // 53: changewatch.v1.SetInventoryRequest.interfaces:type_name -> changewatch.v1.Interface
+	31, // 54: changewatch.v1.ListInventoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	27, // 55: changewatch.v1.ListInventoryResponse.interfaces:type_name -> changewatch.v1.Interface
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_oncall_proto_init() }
@@ -2479,15 +2690,16 @@ func file_changewatch_v1_oncall_proto_init() {
 	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_oncall_proto_msgTypes[1].OneofWrappers = []any{}
 	file_changewatch_v1_oncall_proto_msgTypes[2].OneofWrappers = []any{}
-	file_changewatch_v1_oncall_proto_msgTypes[9].OneofWrappers = []any{}
-	file_changewatch_v1_oncall_proto_msgTypes[15].OneofWrappers = []any{}
+	file_changewatch_v1_oncall_proto_msgTypes[8].OneofWrappers = []any{}
+	file_changewatch_v1_oncall_proto_msgTypes[11].OneofWrappers = []any{}
+	file_changewatch_v1_oncall_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_oncall_proto_rawDesc), len(file_changewatch_v1_oncall_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

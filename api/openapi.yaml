@@ -110,7 +110,7 @@ components:
           format: int64
           description: |-
             The event that raised it. It stays the same if that event is merged into another.
-             An alert about vantage points that are not heard has an id that no event has, and its description's event has the id 0.
+             An alert about vantage points that are not heard, or about foreign routes, has an id that no event has, and its description's event has the id 0.
         rules:
           type: array
           items:
@@ -139,6 +139,12 @@ components:
           title: description
           description: What the lines were made from, as it was then. It has no graphs and no progress.
           $ref: '#/components/schemas/changewatch.v1.Description'
+        foreign_routes:
+          oneOf:
+            - $ref: '#/components/schemas/changewatch.v1.ForeignRoutes'
+            - type: "null"
+          title: foreign_routes
+          description: Set if it is about routes that BGP shows in customers' prefixes. No probe has then had a say.
       title: Alert
       additionalProperties: false
       description: Alert is one event, with all its flaps, that an alert rule has matched.
@@ -1122,6 +1128,78 @@ components:
         - FATE_IN_EVENT
         - FATE_UNDO
       description: Fate is what triage made of a change.
+    changewatch.v1.ForeignRoute:
+      type: object
+      properties:
+        prefix:
+          type: string
+          title: prefix
+        origin:
+          type: integer
+          title: origin
+          description: The end of its AS path. The upstream is zero if the origin is your neighbour.
+        upstream:
+          type: integer
+          title: upstream
+        within:
+          type: string
+          title: within
+          description: The customer's prefix that it is or lies in, and the labels of that.
+        labels:
+          type: object
+          title: labels
+          additionalProperties:
+            type: string
+            title: value
+        expected_origin:
+          type: integer
+          title: expected_origin
+        expected_upstreams:
+          type: array
+          items:
+            type: integer
+          title: expected_upstreams
+          description: The first 8, besides your own networks.
+        router:
+          type: string
+          title: router
+          description: A router that has it, and its neighbour that sent it. That is empty for a Loc-RIB.
+        peer:
+          type: string
+          title: peer
+        target:
+          type: string
+          title: target
+          description: The address that is probed in it meanwhile, if any.
+      title: ForeignRoute
+      additionalProperties: false
+    changewatch.v1.ForeignRoute.LabelsEntry:
+      type: object
+      properties:
+        key:
+          type: string
+          title: key
+        value:
+          type: string
+          title: value
+      title: LabelsEntry
+      additionalProperties: false
+    changewatch.v1.ForeignRoutes:
+      type: object
+      properties:
+        prefixes:
+          type: integer
+          title: prefixes
+          description: How many prefixes had one when they were last counted.
+        routes:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.ForeignRoute'
+          title: routes
+          description: At most 64.
+      title: ForeignRoutes
+      additionalProperties: false
+      description: ForeignRoutes lead into customers' prefixes from an origin, or through an upstream, that is not expected.
     changewatch.v1.Gap:
       type: object
       properties:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import blind_spots
 import cluster
+import hijack
 import ipv6
 import network
 import sandbox
@@ -41,7 +42,7 @@ INCIDENTS = {
     "customer-filtered-udp": Filter("br1", ["cust"], at={"br1", "cust"}, origin=network.ASN["cust"], cuts_off=True, protocol="udp"),
 }
 
-CASES = blind_spots.CASES | tunnels.CASES
+CASES = blind_spots.CASES | tunnels.CASES | {"hijack": hijack.play}
 
 
 def play(fault: Fault, times: int, crash: bool) -> int:

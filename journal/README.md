@@ -140,6 +140,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Drawing an event of millions of paths](event-sample.md)
 - [When a round trip may be compared](round-trips.md)
 - [One opening and one closing](alert-state.md)
+- [Foreign routes into customers' prefixes](foreign-routes.md)
 - [Harm has a course in time](harm-in-time.md)
 - [Saying only what was seen](saying-what-was-seen.md)
 - [Paging by outage](paging-by-outage.md). Partly replaced by the next.

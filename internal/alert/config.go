@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/foreign"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
 )
@@ -33,6 +35,9 @@ var DefaultRules = []Rule{
 	{Name: "unreachable", MinUnreachable: 100, MinPercent: 0.01, Severity: "critical"},
 }
 
+// DefaultForeignRule applies unless some rule is about foreign routes. It takes BMP, and customers with origins, for it to match.
+var DefaultForeignRule = Rule{Name: "foreign-route", MinForeignPrefixes: 1}
+
 // Config says which events are worth an alert, and who is told. Give every server the same.
 type Config struct {
 	// Wait is how long an open event is measured before it is judged, so that the first alert has its size.
@@ -43,6 +48,8 @@ type Config struct {
 	PageURL   string     `yaml:"page_url"`
 	Rules     []Rule     `yaml:"rules"`
 	Receivers []Receiver `yaml:"receivers"`
+	// Expected says which routes to customers' prefixes are not foreign.
+	Expected []foreign.Expected `yaml:"expected"`
 }
 
 // Rule matches an event that passes all its thresholds, counting only the paths that pass all its filters.
@@ -68,6 +75,8 @@ type Rule struct {
 	// With MinDelay or MinLoss, which is a percentage, it matches degraded links and no event. The paths are those that cross one.
 	MinDelay time.Duration `yaml:"min_delay"`
 	MinLoss  float64       `yaml:"min_loss"`
+	// With MinForeignPrefixes it matches foreign routes to so many prefixes, and no event. Its filters are about their customers.
+	MinForeignPrefixes uint32 `yaml:"min_foreign_prefixes"`
 
 	// Severity and AlertLabels are labels for Alertmanager. Notices have the first too.
 	Severity    string            `yaml:"severity"`
@@ -112,11 +121,31 @@ func (c Config) Heirs(raised []string) []string {
 func (c Config) DegradationRules() []Rule { return c.rules(true) }
 
 func (c Config) rules(onDegradations bool) []Rule {
-	all := c.Rules
+	all := slices.DeleteFunc(slices.Clone(c.Rules), Rule.onForeignRoutes)
 	if len(all) == 0 {
-		all = DefaultRules
+		all = slices.Clone(DefaultRules)
 	}
-	return slices.DeleteFunc(slices.Clone(all), func(r Rule) bool { return r.onDegradations() != onDegradations })
+	return slices.DeleteFunc(all, func(r Rule) bool { return r.onDegradations() != onDegradations })
+}
+
+// ForeignRules returns the rules on foreign routes.
+func (c Config) ForeignRules() []Rule {
+	if !slices.ContainsFunc(c.Rules, Rule.onForeignRoutes) {
+		return []Rule{DefaultForeignRule}
+	}
+	return slices.DeleteFunc(slices.Clone(c.Rules), func(r Rule) bool { return !r.onForeignRoutes() })
+}
+
+func (c Config) allRules() []Rule {
+	return slices.Concat(c.InForce(), c.DegradationRules(), c.ForeignRules())
+}
+
+// rulesFor returns those that an alert can fire under.
+func (c Config) rulesFor(a *Alert) []Rule {
+	if a.Foreign != nil {
+		return c.ForeignRules()
+	}
+	return c.InForce()
 }
 
 // Ripe reports whether an event has been measured for long enough to be judged.
@@ -196,6 +225,13 @@ func (c Config) Check() error {
 			return fmt.Errorf("alerts: rule %d (%s): %w", i+1, r.Name, err)
 		}
 	}
+	said := map[route.ASN]bool{0: true}
+	for i, e := range c.Expected {
+		if said[e.AS] || e.Origins == nil && e.Upstreams == nil || slices.Contains(slices.Concat(e.Origins, e.Upstreams), 0) {
+			return fmt.Errorf("alerts: expected %d (AS%d): it needs an as that no other has, and origins or upstreams that are AS numbers", i+1, e.AS)
+		}
+		said[e.AS] = true
+	}
 	return nil
 }
 
@@ -232,8 +268,12 @@ func (r Rule) check(receivers map[string]bool) error {
 	if !(r.MinWeight >= 0) || math.IsInf(r.MinWeight, 0) {
 		return errors.New("min_weight must be a number of zero or more")
 	}
-	if r.MinPaths == 0 && r.MinPercent == 0 && r.MinUnreachable == 0 && r.MinWeight == 0 && !r.onDegradations() {
-		return errors.New("set min_paths, min_percent, min_weight or min_unreachable; or min_delay or min_loss")
+	onPaths := r.MinPaths != 0 || r.MinPercent != 0 || r.MinUnreachable != 0 || r.MinWeight != 0 || r.onDegradations()
+	if !onPaths && !r.onForeignRoutes() {
+		return errors.New("set min_paths, min_percent, min_weight or min_unreachable; or min_delay or min_loss; or min_foreign_prefixes")
+	}
+	if r.onForeignRoutes() && (onPaths || len(r.VantagePoint)+len(r.VantagePointLabels)+len(r.Where)+len(r.Neighbours)+len(r.AlertLabels["evidence"]) > 0) {
+		return errors.New("a rule with min_foreign_prefixes takes no other threshold, no filter but prefix, as and labels, and no alert label evidence")
 	}
 	if r.MinDelay < 0 || !(r.MinLoss >= 0 && r.MinLoss <= 100) {
 		return errors.New("min_delay must be a time such as 20ms, and min_loss a percentage from 0 to 100")

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v4"
+
+	"changewatch.dev/changewatch/internal/alert/foreign"
 )
 
 func TestTheManualsExampleIsValid(t *testing.T) {
@@ -35,6 +37,8 @@ func TestConfigErrorsNameThePlace(t *testing.T) {
 		`there is no receiver "b"`:                   {Rules: []Rule{{Name: "r", MinPaths: 1, Receivers: []string{"b"}}}},
 		`alert label "event"`:                        {Rules: []Rule{{Name: "r", MinPaths: 1, AlertLabels: map[string]string{"event": "1"}}}},
 		"nor a prefix":                               {Rules: []Rule{{Name: "r", MinPaths: 1, Prefix: "10/8"}}},
+		"takes no other threshold":                   {Rules: []Rule{{Name: "r", MinPaths: 1, MinForeignPrefixes: 1}}},
+		"expected 1 (AS7)":                           {Expected: []foreign.Expected{{AS: 7}}},
 		"wait and hold":                              {Hold: new(time.Hour)},
 	} {
 		if err := cfg.Check(); err == nil || !strings.Contains(err.Error(), want) {

@@ -29,7 +29,7 @@ const (
 	longBreak = 15 * time.Minute
 )
 
-// Alert is one event that a rule has matched, over all its rounds, an outage, or some vantage points that fell silent together.
+// Alert is one event that a rule has matched, over all its rounds, an outage, some vantage points that fell silent together, or some foreign routes.
 type Alert struct {
 	// ID is the event that raised it, and Event the one that it follows, which differs after a merge. An outage may have none, or none yet.
 	ID     uint64     `cbor:"1,keyasint"`
@@ -67,6 +67,8 @@ type Alert struct {
 	Breaks []string `cbor:"20,keyasint,omitempty"`
 	// Unheard are the vantage points that it is about, if it follows no event.
 	Unheard []string `cbor:"24,keyasint,omitempty"`
+	// Foreign is set if it is about routes in BGP.
+	Foreign *Foreign `cbor:"30,keyasint,omitempty"`
 }
 
 type told struct {
@@ -171,7 +173,7 @@ func (s *State) Advance(cfg Config, look *Look) (abandoned []*Letter) {
 		s.judgeOutage(cfg, look, o)
 	}
 	for _, a := range s.Alerts {
-		if a.Closed == 0 && len(a.Unheard) == 0 {
+		if a.Closed == 0 && len(a.Unheard) == 0 && a.Foreign == nil {
 			s.conclude(cfg, look, a)
 		}
 	}
@@ -370,7 +372,7 @@ func (a *Alert) hold(cfg Config) time.Duration {
 func (s *State) widen(cfg Config, now route.Time, a *Alert, rules []string, d *api.Description) (behind []string) {
 	var newcomers []string
 	knew := slices.Clone(a.To)
-	for _, rule := range cfg.InForce() {
+	for _, rule := range cfg.rulesFor(a) {
 		if !slices.Contains(rules, rule.Name) {
 			continue
 		}
@@ -477,6 +479,8 @@ func (s *State) amend(update *api.Notice, to []string) []string {
 func (a *Alert) Link(cfg Config) string {
 	if len(a.Unheard) > 0 {
 		return cfg.Link("cluster")
+	} else if a.Foreign != nil {
+		return cfg.Link("alerts")
 	} else if a.Event == 0 {
 		return cfg.Link("events")
 	}

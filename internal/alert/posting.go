@@ -44,8 +44,11 @@ func (a *Alert) End(rule, receiver string, now route.Time) route.Time {
 }
 
 func (a *Alert) notePostings(cfg Config, now route.Time) {
-	known := maps.Clone(a.Postings)
-	a.Postings = cfg.postings(a.Postings, cfg.InForce(), a.Rules, map[string]string{"alertname": "RoutingEvent", "event": fmt.Sprint(a.ID)})
+	known, identity := maps.Clone(a.Postings), map[string]string{"alertname": "RoutingEvent", "event": fmt.Sprint(a.ID)}
+	if a.Foreign != nil {
+		identity["alertname"], identity["evidence"] = "ForeignRoute", "bgp"
+	}
+	a.Postings = cfg.postings(a.Postings, cfg.rulesFor(a), a.Rules, identity)
 	for rule, p := range a.Postings {
 		if known[rule].Labels == nil {
 			p.From = now
@@ -86,7 +89,7 @@ func (r Rule) labelsWith(identity map[string]string) map[string]string {
 
 // Gives reports whether an alert at an Alertmanager has all the labels of some rule.
 func (c Config) Gives(labels map[string]string) bool {
-	return slices.ContainsFunc(slices.Concat(c.InForce(), c.DegradationRules()), func(r Rule) bool {
+	return slices.ContainsFunc(c.allRules(), func(r Rule) bool {
 		for name, value := range r.labelsWith(nil) {
 			if labels[name] != value {
 				return false
@@ -109,7 +112,7 @@ func (c Config) severity(matched []string) *string {
 	rank := func(r Rule) int {
 		return map[string]int{"critical": 2, "error": 1, "warning": -1, "info": -2}[r.Severity]
 	}
-	rules := slices.DeleteFunc(slices.Concat(c.InForce(), c.DegradationRules()), func(r Rule) bool { return !slices.Contains(matched, r.Name) })
+	rules := slices.DeleteFunc(c.allRules(), func(r Rule) bool { return !slices.Contains(matched, r.Name) })
 	slices.SortStableFunc(rules, func(a, b Rule) int { return cmp.Or(rank(b)-rank(a), cmp.Compare(b.Severity, a.Severity)) })
 	if len(rules) == 0 || rules[0].Severity == "" {
 		return nil

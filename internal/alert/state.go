@@ -44,6 +44,8 @@ type State struct {
 	// Degraded is oldest first, and has taken in the minute from DegradedAsOf.
 	Degraded     []*Degraded `cbor:"20,keyasint,omitempty"`
 	DegradedAsOf route.Time  `cbor:"21,keyasint,omitempty"`
+	// Surveyed is the time of the last Survey that changed anything.
+	Surveyed route.Time `cbor:"23,keyasint,omitempty"`
 }
 
 // Letter is a notice and the webhooks that have yet to accept it.

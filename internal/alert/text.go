@@ -19,7 +19,7 @@ import (
 func (a *Alert) Message() *api.Alert {
 	return &api.Alert{
 		Id: a.ID, Rules: a.Rules, OpenedAt: wire.Stamp(a.Opened), ClosedAt: wire.Stamp(a.Closed), Occurrences: max(a.Round, 1),
-		Summary: a.summary(), Details: a.details(), Description: a.Description.Is,
+		Summary: a.summary(), Details: a.details(), Description: a.Description.Is, ForeignRoutes: a.Foreign.message(),
 	}
 }
 
@@ -32,6 +32,8 @@ func (a *Alert) summary() string {
 	}
 	name := head
 	switch {
+	case a.Foreign != nil:
+		return a.Foreign.summary(a.Closed != 0)
 	case len(a.Unheard) > 0:
 		return a.unheardSummary()
 	case a.Event == 0:
@@ -112,6 +114,8 @@ func (a *Alert) details() string {
 	const roundsTold = 5
 	if len(a.Unheard) > 0 {
 		return a.unheardDetails()
+	} else if a.Foreign != nil {
+		return a.Foreign.details()
 	}
 	d := a.Description.Is
 	e, tally := d.GetEvent(), d.GetEvent().GetTally()

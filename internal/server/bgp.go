@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,8 +15,9 @@ import (
 )
 
 const (
-	askAnnounced link.Method[struct{}, asn.Table]    = PeerPath + "Announced"
-	askRivals    link.Method[asn.Table, feed.Rivals] = PeerPath + "Rivals"
+	askAnnounced link.Method[struct{}, asn.Table]      = PeerPath + "Announced"
+	askRivals    link.Method[asn.Table, feed.Rivals]   = PeerPath + "Rivals"
+	askSurvey    link.Method[asn.Survey, asn.Findings] = PeerPath + "Survey"
 )
 
 // announcedWait is how long a server may take to hand over what its routers have.
@@ -102,4 +104,30 @@ func (s *Server) announcedHere(ctx context.Context, _ *struct{}) (*asn.Table, er
 		return nil, refused("%s: %w", s.cfg.Advertise, err)
 	}
 	return table, nil
+}
+
+// Survey implements host.Host. A server that does not answer in time counts as one whose routers are away.
+func (s *Server) Survey(ctx context.Context, question *asn.Survey) *asn.Findings {
+	ctx, cancel := context.WithTimeout(ctx, announcedWait/3)
+	defer cancel()
+	servers := s.Node().Status().Servers
+	answers := make([]*asn.Findings, len(servers))
+	var calls sync.WaitGroup
+	for i, server := range servers {
+		if server.Name == s.cfg.Advertise {
+			calls.Go(func() { answers[i], _ = s.surveyHere(ctx, question) })
+		} else if server.Up {
+			calls.Go(func() {
+				if answer, err := askSurvey.Call(ctx, s.peers, server.Name, question); err == nil {
+					answers[i] = answer
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return asn.JoinFindings(answers)
+}
+
+func (s *Server) surveyHere(_ context.Context, question *asn.Survey) (*asn.Findings, error) {
+	return s.feeds.Survey(time.Now(), question), nil
 }

@@ -57,6 +57,7 @@ func (s *Server) peerRoutes() {
 	awaitEdit.Handle(s.mux, most, s.awaitEditHere)
 	askAnnounced.Handle(s.mux, most, s.announcedHere)
 	askRivals.Handle(s.mux, most, s.rivalsHere)
+	askSurvey.Handle(s.mux, most, s.surveyHere)
 	relaySync.Handle(s.mux, maxSyncRequest, s.sync)
 	callSource.Handle(s.mux, most, s.succession.Answer)
 	askLeadership.Handle(s.mux, most, s.leadershipHere)

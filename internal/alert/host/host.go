@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -62,6 +63,10 @@ type Host interface {
 	ShardOf(route.VP) int
 	// Probing returns the vantage points that should be.
 	Probing(context.Context) ([]*api.VantagePoint, error)
+
+	// Survey asks all servers what their routers have in some prefixes. It must wait for an upgrade's end.
+	Survey(context.Context, *asn.Survey) *asn.Findings
+	UpdateDestinations(context.Context, *api.UpdateDestinationsRequest) (*api.Ack, error)
 
 	// Mixed reports whether servers of the last release may still lead.
 	Mixed() bool

@@ -24,6 +24,7 @@ func (d *Book) Annotator() (a Annotator) {
 	a.Networks, _ = d.networks.Of(networks, decodeNetworks)
 	a.Inventory, _ = d.inventory.Of(names, decodeInventory)
 	a.alerts = d.PeekAlerts()
+	a.diverted = a.alerts.Diverted()
 	return a
 }
 

@@ -18,6 +18,8 @@ type Territory struct {
 	Inventory Table
 	Networks  networks
 	Origins   *asn.Table
+	// diverted has the destinations that foreign routes take elsewhere.
+	diverted map[route.Addr]route.ASN
 }
 
 // owner is the AS of a router, or zero.
@@ -167,6 +169,11 @@ func (t Territory) Owners() border.Owners {
 	o := border.Owners{Own: t.Networks.Own, Told: maps.Clone(t.Networks.told)}
 	for addr := range t.Inventory.Ports {
 		if as := t.Told(addr); as != 0 && !t.Ours(t.Origins.Of(addr)) {
+			o.Told[addr] = as
+		}
+	}
+	for addr, as := range t.diverted {
+		if t.Told(addr) == 0 && o.Told != nil {
 			o.Told[addr] = as
 		}
 	}

@@ -41,6 +41,17 @@ func decodeNetworks(data []byte) (networks, error) {
 	return all, nil
 }
 
+// Customers returns the ASes that have that relation.
+func (all networks) Customers() map[route.ASN]bool {
+	customers := map[route.ASN]bool{}
+	for _, n := range all.sorted {
+		if n.GetRelation() == api.Relation_RELATION_CUSTOMER {
+			customers[route.ASN(n.GetAsn())] = true
+		}
+	}
+	return customers
+}
+
 // named returns an AS with its name and relation, if it has any.
 func (all networks) named(as route.ASN) *api.Network {
 	out := &api.Network{Asn: uint32(as)}

@@ -45,7 +45,7 @@ func (r *Receiver) Prolong(ctx context.Context, wall time.Time, alerts []Posted)
 // held returns the alerts that fire at an Alertmanager, of the kinds that are posted with no end of their own.
 func (r *Receiver) held(ctx context.Context) ([]Posted, error) {
 	var held []Posted
-	err := r.call(ctx, http.MethodGet, r.alertsAddress()+"?filter="+url.QueryEscape(`alertname=~"RoutingEvent|LinkDegraded"`), http.Header{}, nil, func(body io.Reader) error {
+	err := r.call(ctx, http.MethodGet, r.alertsAddress()+"?filter="+url.QueryEscape(`alertname=~"RoutingEvent|LinkDegraded|ForeignRoute"`), http.Header{}, nil, func(body io.Reader) error {
 		return json.NewDecoder(io.LimitReader(body, longestList)).Decode(&held)
 	})
 	return held, err

@@ -76,6 +76,7 @@ func (d *Desk) Attend(ctx context.Context) {
 	jobs.Go(func() {
 		d.Repeat(ctx, "judging delay and loss for alerts", (&crier{Meter: d.Meter, config: d.config}).step)
 	})
+	jobs.Go(func() { d.Repeat(ctx, "judging routes into customers' prefixes", (&sentry{Desk: d}).step) })
 	jobs.Go(func() { d.Repeat(ctx, "finding the paths to trace after an undo", (&inquirer{Desk: d}).step) })
 	jobs.Go(func() {
 		d.Repeat(ctx, "tracing paths after an undo", func(ctx context.Context) error {

@@ -92,11 +92,14 @@ func (p *plan) takeTable(table *asn.Table) error {
 	for prefix, origin := range table.All() {
 		// Another network's private prefix says nothing of the routers that have those addresses here.
 		if prefix.Bits() >= shortest && (public(prefix) || origin == 0 || slices.Contains(p.own, origin)) {
-			known, _ := p.origins.Get(prefix)
-			if origin = cmp.Or(origin, cmp.Or(p.own...), known); origin == asn.Unread {
+			known, listed := p.origins.Get(prefix)
+			disputed := p.disputed != nil && p.disputed(prefix) // it would be expected from now on, and its alert would close
+			if origin = cmp.Or(origin, cmp.Or(p.own...), known); origin == asn.Unread || disputed {
 				origin = known
 			}
-			p.routes.Insert(prefix, origin)
+			if listed || !disputed {
+				p.routes.Insert(prefix, origin)
+			}
 		}
 		if prefix.Bits() >= shortest {
 			p.next.Sizes[prefix.Addr().BitLen()/128]++

@@ -41,6 +41,8 @@ const (
 type Host interface {
 	listsync.Host
 	ListNetworks(context.Context, *api.ListNetworksRequest) (*api.ListNetworksResponse, error)
+	// Disputed returns a test for the prefixes that have a foreign route, or nil.
+	Disputed(context.Context) (func(netip.Prefix) bool, error)
 	// Replies says what the destinations that have routes do with probes.
 	Replies(context.Context) (map[route.Addr]query.Response, error)
 }
@@ -98,6 +100,7 @@ type cluster struct {
 	listed   map[route.Addr]listing
 	replies  map[route.Addr]query.Response
 	networks []*api.Network
+	disputed func(netip.Prefix) bool
 }
 
 type listing struct {
@@ -108,9 +111,19 @@ type listing struct {
 }
 
 func read(ctx context.Context, host Host) (c cluster, err error) {
+	networks, err := host.ListNetworks(ctx, &api.ListNetworksRequest{})
+	if err == nil {
+		c.disputed, err = host.Disputed(ctx)
+	}
+	if c.networks = networks.GetNetworks(); err != nil {
+		return c, err
+	}
 	c.now, err = host.ReadCatalog(ctx, func(cat *catalog.State) {
 		c.stored, c.common, c.excluded, c.origins = cat.Setting(key), cat.Common(), cat.Rules().Excluded, cat.Origins()
 		c.load, c.atEach = loadOf(cat.Setting(catalog.TurnKey)), cat.Wanted().NamedAtEach(cat.VPs())
+		if cat.Setting(catalog.AlertKey) != nil {
+			c.common = slices.DeleteFunc(slices.Clone(c.common), func(addr route.Addr) bool { return cat.Wanted().Wants(addr).Passing() })
+		}
 	})
 	if err == nil && c.stored != nil {
 		err = codec.Unmarshal(c.stored, &c.record)
@@ -129,7 +142,7 @@ func read(ctx context.Context, host Host) (c cluster, err error) {
 				addr := route.AddrOf(row.Addr())
 				wants := cat.Wanted().Wants(addr)
 				if own, found := wants.Latest(target.Sync); found {
-					c.listed[addr] = listing{own.Prefix(addr), own.Labels, slices.ContainsFunc(wants, func(w target.Want) bool { return w.By != target.Sync && w.Where.All })}
+					c.listed[addr] = listing{own.Prefix(addr), own.Labels, slices.ContainsFunc(wants, func(w target.Want) bool { return w.By < target.Sync && w.Where.All })}
 				}
 			}
 		})
@@ -137,10 +150,7 @@ func read(ctx context.Context, host Host) (c cluster, err error) {
 			return c, err
 		}
 	}
-	networks, err := host.ListNetworks(ctx, &api.ListNetworksRequest{})
-	if c.networks = networks.GetNetworks(); err == nil {
-		c.replies, err = host.Replies(ctx)
-	}
+	c.replies, err = host.Replies(ctx)
 	return c, err
 }
 

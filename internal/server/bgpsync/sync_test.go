@@ -30,7 +30,8 @@ type host struct {
 	writes  int
 	replies map[route.Addr]query.Response
 	// before runs ahead of each write.
-	before func()
+	before   func()
+	disputed netip.Prefix
 }
 
 func newHost(t *testing.T) *host {
@@ -71,6 +72,10 @@ func (h *host) UpdateDestinations(ctx context.Context, req *api.UpdateDestinatio
 
 func (*host) ListNetworks(context.Context, *api.ListNetworksRequest) (*api.ListNetworksResponse, error) {
 	return &api.ListNetworksResponse{Networks: []*api.Network{{Asn: 7, Relation: api.Relation_RELATION_CUSTOMER, Name: "acme"}, {Asn: 8, Relation: api.Relation_RELATION_OWN}}}, nil
+}
+
+func (h *host) Disputed(context.Context) (func(netip.Prefix) bool, error) {
+	return func(prefix netip.Prefix) bool { return prefix == h.disputed }, nil
 }
 
 func (h *host) Replies(context.Context) (map[route.Addr]query.Response, error) { return h.replies, nil }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -14,10 +15,7 @@ import (
 	"changewatch.dev/changewatch/internal/route/asn"
 )
 
-// mostAnnounced is over twice a full table. It bounds the prefixes, and the tables that hold them.
-const mostAnnounced = 3_000_000
-
-// announced knows which prefixes the routers have, and from which origins. Each pair of those has a number, so that
+// announced knows which prefixes the routers have, and by which ends of AS paths. Each pair of those has a number, so that
 // a further peer's full table costs a bit for each route.
 type announced struct {
 	mu      sync.Mutex
@@ -25,9 +23,11 @@ type announced struct {
 	next    uint32
 	tables  map[view]*roaring.Bitmap
 	sources map[source]doubts
-	// swept is how many prefixes were left when those of no table were last forgotten.
-	swept int
-	// lossy are the sessions of which some routes did not fit.
+	// count is how many numbers are in use, and swept how many were when those of no table were last forgotten.
+	count, swept int
+	// most stands in for mostAnnounced, unless it is zero.
+	most int
+	// lossy are the sessions whose routes did not fit, and are not kept.
 	lossy map[*session]bool
 	// arriving has when each session's first tables count as whole, unless more of them comes.
 	arriving map[*session]time.Time
@@ -42,7 +42,7 @@ type scope struct {
 }
 
 type announcement struct {
-	origin route.ASN
+	asn.Ends
 	number uint32
 }
 
@@ -61,7 +61,11 @@ func (s source) String() string {
 }
 
 // doubts are the reasons not to sync from a source.
-type doubts struct{ damaged, twoReadings bool }
+type doubts struct {
+	damaged, twoReadings bool
+	// began is when its first route came.
+	began time.Time
+}
 
 // view is a source's routes with one path id, or with none.
 type view struct {
@@ -71,7 +75,7 @@ type view struct {
 }
 
 // update takes in some routes, unless they are a VRF's or what a router sends. Two readings are both kept until one is ruled out.
-func (a *announced) update(from source, readings []reading, origin route.ASN, withdrawn bool) {
+func (a *announced) update(now time.Time, from source, readings []reading, ends asn.Ends, withdrawn bool) {
 	if !from.peer.global() || from.outward {
 		return
 	}
@@ -81,8 +85,7 @@ func (a *announced) update(from source, readings []reading, origin route.ASN, wi
 		a.numbers, a.tables, a.lossy, a.sources = map[netip.Prefix][]announcement{}, map[view]*roaring.Bitmap{}, map[*session]bool{}, map[source]doubts{}
 		a.stopped = map[scope]bool{}
 	}
-	if len(a.sources) > mostAnnounced {
-		a.lossy[from.session] = true
+	if a.lossy[from.session] {
 		return
 	}
 	if from.accepted {
@@ -92,13 +95,14 @@ func (a *announced) update(from source, readings []reading, origin route.ASN, wi
 	if was.twoReadings && len(readings) == 1 {
 		maps.DeleteFunc(a.tables, func(v view, _ *roaring.Bitmap) bool { return v.source == from && v.withIDs != readings[0].withIDs })
 	}
-	if is := (doubts{was.damaged || len(readings) == 0, len(readings) > 1}); !known || is != was {
+	if is := (doubts{was.damaged || len(readings) == 0, len(readings) > 1, cmp.Or(was.began, now)}); !known || is != was {
 		a.sources[from] = is
 	}
+	defer a.keepInBounds()
 	for _, r := range readings {
 		for _, p := range r.paths {
 			if !p.prefix.Addr().Is4In6() {
-				a.put(view{from, r.withIDs, p.id}, p.prefix, origin, withdrawn)
+				a.put(view{from, r.withIDs, p.id}, p.prefix, ends, withdrawn)
 			}
 		}
 	}
@@ -112,9 +116,12 @@ func (a *announced) mayHaveEnded(from source) {
 	}
 }
 
-func (a *announced) put(v view, prefix netip.Prefix, origin route.ASN, withdrawn bool) {
-	if len(a.numbers) > a.swept+mostAnnounced/8 {
-		a.sweep()
+func (a *announced) put(v view, prefix netip.Prefix, ends asn.Ends, withdrawn bool) {
+	if len(a.numbers[prefix]) >= mostEnds {
+		a.thin(prefix)
+	}
+	if a.lossy[v.session] {
+		return
 	}
 	table, known := a.tables[v], a.numbers[prefix]
 	if table == nil {
@@ -124,32 +131,18 @@ func (a *announced) put(v view, prefix netip.Prefix, origin route.ASN, withdrawn
 	for _, earlier := range known {
 		table.Remove(earlier.number)
 	}
-	switch i := slices.IndexFunc(known, func(k announcement) bool { return k.origin == origin }); {
+	switch i := slices.IndexFunc(known, func(k announcement) bool { return k.Ends == ends }); {
 	case withdrawn:
-	case max(len(a.numbers), len(a.tables)) > mostAnnounced:
-		a.lossy[v.session] = true
 	case i >= 0:
 		table.Add(known[i].number)
 	default:
-		a.next++
+		a.next, a.count = a.next+1, a.count+1
 		table.Add(a.next)
-		a.numbers[prefix] = append(known, announcement{origin, a.next})
+		a.numbers[prefix] = append(known, announcement{ends, a.next})
 	}
 	if table.IsEmpty() {
 		delete(a.tables, v)
 	}
-}
-
-func (a *announced) sweep() {
-	held := roaring.FastOr(slices.Collect(maps.Values(a.tables))...)
-	for prefix, known := range a.numbers {
-		if kept := slices.DeleteFunc(known, func(k announcement) bool { return !held.Contains(k.number) }); len(kept) == 0 {
-			delete(a.numbers, prefix)
-		} else if len(kept) < len(known) {
-			a.numbers[prefix] = kept
-		}
-	}
-	a.swept = len(a.numbers)
 }
 
 func (a *announced) dropPeer(s *session, peer peerKey) {
@@ -163,26 +156,33 @@ func (a *announced) drop(s *session) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	delete(a.arriving, s)
-	maps.DeleteFunc(a.stopped, func(of scope, _ bool) bool { return of.session == s })
-	maps.DeleteFunc(a.sources, func(from source, _ doubts) bool { return from.session == s })
-	if maps.DeleteFunc(a.tables, func(v view, _ *roaring.Bitmap) bool { return v.session == s }); a.lossy[s] {
-		delete(a.lossy, s)
-		a.sweep()
-	}
+	delete(a.lossy, s)
+	a.forget(s)
 }
 
-// counted returns the tables that a sync goes by. Routes from before policy count only for a router that sends no others of their family.
-func (a *announced) counted() (map[view]*roaring.Bitmap, error) {
-	if len(a.lossy) > 0 {
-		return nil, fmt.Errorf("routers have sent over %d prefixes or path ids by BMP, and some were not kept", mostAnnounced)
-	}
+func (a *announced) forget(s *session) {
+	maps.DeleteFunc(a.stopped, func(of scope, _ bool) bool { return of.session == s })
+	maps.DeleteFunc(a.sources, func(from source, _ doubts) bool { return from.session == s })
+	maps.DeleteFunc(a.tables, func(v view, _ *roaring.Bitmap) bool { return v.session == s })
+}
+
+// counts returns a test for the sources that are gone by. Routes from before policy count only for a router that sends no others of their family.
+func (a *announced) counts() func(source) bool {
 	filters := map[scope]bool{}
 	for from := range a.sources {
 		if from.accepted {
 			filters[scope{from.session, from.afi}] = true
 		}
 	}
-	counts := func(from source) bool { return from.accepted || !filters[scope{from.session, from.afi}] }
+	return func(from source) bool { return from.accepted || !filters[scope{from.session, from.afi}] }
+}
+
+// counted returns the tables that a sync goes by.
+func (a *announced) counted() (map[view]*roaring.Bitmap, error) {
+	for s := range a.lossy {
+		return nil, fmt.Errorf("routers have sent over %d prefixes or path ids by BMP, or over %d paths to one prefix, and those of router %v were not kept", mostAnnounced, mostEnds/2, s.router)
+	}
+	counts := a.counts()
 	for from, doubt := range a.sources {
 		if counts(from) && doubt.damaged {
 			return nil, fmt.Errorf("a BMP message about %v could not be read: have the router connect again, or sync from an MRT dump", from)
@@ -219,13 +219,13 @@ func (f *Feeds) Announced() (*asn.Table, error) {
 // commonest returns the origin of a prefix that some of the tables hold.
 func commonest(known []announcement, tables []*roaring.Bitmap) route.ASN {
 	if len(known) == 1 {
-		return known[0].origin
+		return known[0].Origin
 	}
 	var votes asn.Votes
 	for _, k := range known {
 		for _, table := range tables {
 			if table.Contains(k.number) {
-				votes = votes.With(asn.Vote{Origin: k.origin, Routes: 1})
+				votes = votes.With(asn.Vote{Origin: k.Origin, Routes: 1})
 			}
 		}
 	}

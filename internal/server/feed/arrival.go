@@ -90,12 +90,16 @@ func (p *peering) replaced(now time.Time, by rib) (rib, bool) {
 func (a *announced) arrived(now time.Time) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for s, until := range a.arriving {
-		if now.Before(until) || s.behind.Load() && now.Sub(s.began) <= longestArrival {
+	for s := range a.arriving {
+		if a.isArriving(s, now) {
 			return fmt.Errorf("router %v is still sending its table by BMP: sync later", s.router)
 		}
 	}
 	return nil
+}
+
+func (a *announced) isArriving(s *session, now time.Time) bool {
+	return now.Before(a.arriving[s]) || s.behind.Load() && now.Sub(s.began) <= longestArrival
 }
 
 // AwaitTables waits until the routers that have just connected have sent their tables.

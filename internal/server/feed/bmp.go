@@ -143,7 +143,7 @@ func (s *session) update(now time.Time, header bmp.BMPPeerHeader, body []byte) o
 	var subjects []subject
 	all, whole := routesIn(body)
 	if !whole {
-		s.announced.update(source{s, who.peer, ribOf(header, unicast4)}, nil, asn.Unread, false)
+		s.announced.update(now, source{s, who.peer, ribOf(header, unicast4)}, nil, asn.Ends{}, false)
 	}
 	for _, r := range all {
 		table := ribOf(header, r.family)
@@ -156,7 +156,7 @@ func (s *session) update(now time.Time, header bmp.BMPPeerHeader, body []byte) o
 			s.announced.mayHaveEnded(source{s, who.peer, former})
 		}
 		s.arrives(now, peering, table, r, readings)
-		s.announced.update(source{s, who.peer, table}, readings, peering.origin(header, r), r.withdrawn)
+		s.announced.update(now, source{s, who.peer, table}, readings, peering.ends(header, r), r.withdrawn)
 		whole = whole && len(readings) > 0
 		for _, reading := range readings {
 			for _, p := range reading.paths {

@@ -1,11 +1,12 @@
 package feed
 
 import (
+	"cmp"
+
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
 	"github.com/osrg/gobgp/v4/pkg/packet/bmp"
 	"golang.org/x/crypto/cryptobyte"
 
-	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 )
 
@@ -105,22 +106,22 @@ func (p *peering) read(table rib, r routes) []reading {
 	return nil
 }
 
-// origin returns that of some routes: zero for the router's own AS, or asn.Unread.
-func (p *peering) origin(h bmp.BMPPeerHeader, r routes) route.ASN {
+// ends returns those of some routes' path. The origin is zero for the router's own AS, or asn.Unread.
+func (p *peering) ends(h bmp.BMPPeerHeader, r routes) asn.Ends {
 	locRIB := h.PeerType == bmp.BMP_PEER_TYPE_LOCAL_RIB
-	origin := asn.OriginOf(r.asPath, 4)
+	ends := asn.EndsOf(r.asPath, 4)
 	switch {
 	case r.asPath == nil:
-		return asn.Unread
-	case !locRIB && h.Flags&bmp.BMP_PEER_FLAG_TWO_AS != 0, p.twoBytes && origin == asn.Unread: // FRR 8 leaves the flag clear
-		origin = asn.OriginOf(r.asPath, 2)
+		return asn.Ends{Origin: asn.Unread}
+	case !locRIB && h.Flags&bmp.BMP_PEER_FLAG_TWO_AS != 0, p.twoBytes && ends.Origin == asn.Unread: // FRR 8 leaves the flag clear
+		ends = asn.EndsOf(r.asPath, 2)
 	case p.twoBytes:
-		if other := asn.OriginOf(r.asPath, 2); other != asn.Unread && other != origin {
-			return asn.Unread
+		if other := asn.OriginOf(r.asPath, 2); other != asn.Unread && other != ends.Origin {
+			return asn.Ends{Origin: asn.Unread}
 		}
 	}
-	if hidden := asn.OriginOf(r.as4Path, 4); origin == asn.Unread && hidden != 0 {
-		return hidden
+	if hidden := asn.EndsOf(r.as4Path, 4); ends.Origin == asn.Unread && hidden.Origin != 0 {
+		return asn.Ends{Origin: hidden.Origin, Upstream: cmp.Or(hidden.Upstream, ends.Upstream)}
 	}
-	return origin
+	return ends
 }

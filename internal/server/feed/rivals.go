@@ -3,6 +3,7 @@ package feed
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -43,10 +44,10 @@ func (f *Feeds) Rivals(disputed *asn.Table) (*Rivals, error) {
 	}
 	wanted, byNumber, rivals := roaring.New(), map[uint32]rival{}, &Rivals{map[string]*asn.Table{}}
 	for prefix, known := range a.numbers {
-		if _, asked := disputed.Get(prefix); asked || len(known) > 1 {
+		if _, asked := disputed.Get(prefix); asked || slices.ContainsFunc(known, func(k announcement) bool { return k.Origin != known[0].Origin }) {
 			for _, k := range known {
 				wanted.Add(k.number)
-				byNumber[k.number] = rival{prefix, k.origin}
+				byNumber[k.number] = rival{prefix, k.Origin}
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package feed
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -27,8 +28,8 @@ func TestEachRouterCountsOnceWhicheverServersItTalksTo(t *testing.T) {
 				s := servers[server].newSession(netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}))
 				for n, origin := range r.origins {
 					from := source{session: s, peer: peerKey{address: netip.AddrFrom4([4]byte{198, 51, 100, byte(n)})}}
-					s.announced.update(from, []reading{{}}, origin, false)
-					s.announced.put(view{source: from}, prefix, origin, false)
+					s.announced.update(time.Now(), from, []reading{{}}, asn.Ends{}, false)
+					s.announced.put(view{source: from}, prefix, asn.Ends{Origin: origin}, false)
 				}
 			}
 		}

@@ -11,6 +11,9 @@ import (
 // ListKey and SyncKey name the settings in which the configured list of destinations and the syncs keep their records.
 const ListKey, SyncKey = "list/destinations", "bgp/destinations"
 
+// AlertKey names the setting that has the targets of alerts. It begins at cluster version 3.
+const AlertKey = "bgp/targets"
+
 // Wanted returns who wants each destination, for reading only. It is nil until an entry has had Wants.
 func (s *State) Wanted() *target.Book { return s.wanted }
 
@@ -21,6 +24,8 @@ func (e *Entry) source() target.Source {
 		return target.List
 	case e.Guard != nil && e.Guard.Key == TurnKey:
 		return target.Sync
+	case e.Guard != nil && e.Guard.Key == AlertKey:
+		return target.Alert
 	}
 	return target.Hand
 }

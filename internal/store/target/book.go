@@ -66,6 +66,9 @@ func (b *Book) Len() int { return len(b.wants) }
 // Wants returns those of an address. They may be kept.
 func (b *Book) Wants(addr route.Addr) Wants { return b.wants[addr] }
 
+// All yields the addresses that are wanted, in no set order.
+func (b *Book) All() iter.Seq2[route.Addr, Wants] { return maps.All(b.wants) }
+
 // Exceptions yields, in no set order, the addresses in which a vantage point differs from the common list, and whether it has each.
 func (s *Saved) Exceptions(vp route.VP) iter.Seq2[route.Addr, bool] {
 	return func(yield func(route.Addr, bool) bool) {

@@ -12,11 +12,12 @@ import (
 // Source is who asks for a destination. Where their labels differ, the lowest counts.
 type Source uint8
 
-// A person, the configured list, and the syncs from BGP.
+// A person, the configured list, the syncs from BGP, and the alerts about foreign routes.
 const (
 	Hand Source = iota
 	List
 	Sync
+	Alert
 )
 
 // Want is one reason to probe an address.
@@ -78,6 +79,11 @@ func (ws Wants) Where() (all Scope) {
 	return all
 }
 
+// Passing reports whether only an alert wants the address.
+func (ws Wants) Passing() bool {
+	return len(ws) > 0 && !slices.ContainsFunc(ws, func(w Want) bool { return w.By != Alert })
+}
+
 // Latest returns the last want of a source.
 func (ws Wants) Latest(by Source) (Want, bool) {
 	for _, w := range slices.Backward(ws) {
@@ -90,7 +96,7 @@ func (ws Wants) Latest(by Source) (Want, bool) {
 
 // Labels joins the latest labels of each source. The result is for reading only.
 func (ws Wants) Labels() (all map[string]string) {
-	for _, by := range [...]Source{Sync, List, Hand} {
+	for _, by := range [...]Source{Alert, Sync, List, Hand} {
 		w, _ := ws.Latest(by)
 		if len(all) == 0 {
 			all = w.Labels

@@ -78,7 +78,7 @@ function OneAlert({ a }: { a: Alert }) {
           href={
             a.description?.event?.id
               ? eventLink(a.description.event.id, { round: String(a.description.event.round || "") })
-              : link(["cluster"])
+              : link([a.foreignRoutes ? "alerts" : "cluster"])
           }
         >
           {a.summary}
