@@ -99,11 +99,13 @@ type rowKey struct {
 	Leg
 }
 
+// cellKey has no padding, which makes it quick to hash.
 type cellKey struct {
-	nearness Nearness
+	origin   atlas.Origin
+	alike    routeset.Dest
 	source   Source
 	leg      Leg
-	class    atlas.Class
+	nearness uint32
 }
 
 // Model holds the samples of one site.
@@ -167,7 +169,9 @@ func (m *Model) Row(s Source, l Leg) *Row {
 }
 
 func cellsOf(r *Row, c atlas.Class) [3]cellKey {
-	return [...]cellKey{{Twin, r.Source, r.Leg, c}, {SameLegAndAlike, 0, r.Leg, c}, {SameLegAndOrigin, 0, r.Leg, atlas.Class{Origin: c.Origin}}}
+	return [...]cellKey{
+		{c.Origin, c.Alike, r.Source, r.Leg, uint32(Twin)}, {c.Origin, c.Alike, 0, r.Leg, uint32(SameLegAndAlike)}, {c.Origin, 0, 0, r.Leg, uint32(SameLegAndOrigin)},
+	}
 }
 
 // Witness returns the nearest evidence on a row's paths to a class, and its count.
@@ -175,7 +179,7 @@ func (m *Model) Witness(r *Row, c atlas.Class) (Witness, Count) {
 	if r.leg.Total() > 0 && m.sampled[c.Origin] && m.cells[cellsOf(r, c)[2]].Total() > 0 {
 		for _, key := range cellsOf(r, c) {
 			if count := m.cells[key]; count.Total() > 0 {
-				return m.witness(key.nearness, count, c), count
+				return m.witness(Nearness(key.nearness), count, c), count
 			}
 		}
 	}

@@ -49,7 +49,7 @@ func (a *canvass) lookLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	best, weight := a.best(now), float64(spend.SurveyWeight)
 	from := func(least float64) spend.NextTask { return func() (spend.Task, bool) { return a.nextLook(now, least) } }
 	switch {
-	case best == 0 && !a.listing():
+	case best == 0 && !a.moreToList():
 		return lanes
 	case best < worthLooking:
 		return append(lanes, a.spareLane(now, spend.RoutesWeight, from(math.SmallestNonzeroFloat64)))
@@ -59,8 +59,8 @@ func (a *canvass) lookLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	return append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSurveys(now, a.e.Young(now) || best >= promising, from(worthLooking))})
 }
 
-// listing reports whether more candidates are to come.
-func (a *canvass) listing() bool {
+// moreToList reports whether more candidates are to come.
+func (a *canvass) moreToList() bool {
 	return a.at < len(a.e.MovedDests()) || len(a.drawn) < len(a.e.zones.list) || slices.ContainsFunc(a.order, func(r *rank) bool { return r.zone != nil })
 }
 
@@ -73,6 +73,10 @@ func (a *canvass) nextLook(now route.Time, least float64) (spend.Task, bool) {
 		next := term.Pop(&from.waiting)
 		d, ttl := next.spell()
 		r, _ := v.Routes.Route(d, buf[:0])
+		if from.zone != nil {
+			_, ttl = from.zone.aim(r)
+			next = lookAt(d, max(ttl, 1))
+		}
 		ttl = min(ttl, len(r.Hops))
 		switch {
 		case !r.At(ttl).Answers() || a.asked.Contains(uint32(next)) || a.strays.seen.Contains(uint32(d)) || !a.Open(d) || v.Forks().Varies(r, ttl) || !v.Wanted(d):

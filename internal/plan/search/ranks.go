@@ -152,8 +152,8 @@ func (e *Search) yieldOf(k rankKey) *yield {
 // mostWaiting seconds of a vantage point's budget are listed in one rank.
 const mostWaiting = 8
 
-// enlist makes a candidate of a path, to be checked at a TTL.
-func (a *canvass) enlist(k rankKey, d routeset.Dest, ttl int) {
+// rankFor returns a key's rank, which it makes if need be.
+func (a *canvass) rankFor(k rankKey) *rank {
 	r := a.ranks[k]
 	if r == nil {
 		r = &rank{rankKey: k, yield: yield{above: a.e.yieldOf(k), share: 1}}
@@ -162,6 +162,11 @@ func (a *canvass) enlist(k rankKey, d routeset.Dest, ttl int) {
 		}
 		a.ranks[k] = r
 	}
+	return r
+}
+
+// enlist makes a candidate of a path, to be checked at a TTL. A zone's is aimed anew when its route is read.
+func (a *canvass) enlist(r *rank, d routeset.Dest, ttl int) {
 	if ttl == 0 || len(r.waiting) > mostWaiting*a.v.Budget() || a.asked.Contains(uint32(lookAt(d, ttl))) {
 		return
 	}

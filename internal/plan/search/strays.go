@@ -47,42 +47,46 @@ func (a *canvass) stray(queue *[]stray, s spend.Suspect, tries int) {
 func (a *canvass) keep(d routeset.Dest, r route.Route, ttl int, reply route.Addr) bool {
 	e, s := a.e, spend.Suspect{Dest: d, TTL: ttl}
 	left, joined, kin := e.hasLeft(r.At(ttl)), e.hasJoined(reply), e.MovedOrigin(d)
+	likely := left || joined || e.HasMoved(d) || e.onRouter(r.At(ttl)) || e.onRouter(r.At(ttl-1))
 	switch {
 	case left && joined, (left || joined) && (!e.Wide() || e.HasMoved(d)):
 		a.stray(&a.strays.likely, s, 0)
-	case !reply.Answers() && r.Stop != route.Reached && !left:
+	case !reply.Answers() && r.Stop != route.Reached && !left, !likely && !kin && !e.Near(r.At(ttl)):
 		return false
 	case a.v.Excused(d, r, r.At(ttl), reply):
 		if !kin || !left && !joined {
 			return false
 		}
 		a.stray(&a.strays.possible, s, 0)
-	case left || joined || e.HasMoved(d) || e.onRouter(r.At(ttl)) || e.onRouter(r.At(ttl-1)):
+	case likely:
 		a.stray(&a.strays.likely, s, 0)
-	case kin || e.Near(r.At(ttl)):
-		a.stray(&a.strays.possible, s, 0)
 	default:
-		return false
+		a.stray(&a.strays.possible, s, 0)
 	}
 	return true
 }
 
 // keepMismatches goes through those that other work's checks have found, and that nothing has taken up.
 func (a *canvass) keepMismatches(now route.Time) {
-	const patience = 3 * time.Second
+	const patience, atOnce = 3 * time.Second, 64
 	e, s := a.e, &a.strays
 	if e.Background || e.Opened == 0 || now.Sub(s.read) < patience {
 		return
 	}
-	s.read = now
 	var buf [route.MaxHops + 1]route.Addr
 	unseen := roaring.AndNot(a.v.Contradicted(), a.Reported())
 	unseen.AndNot(&s.seen)
+	read := 0
 	for d := range routeset.Dests(unseen) {
-		e.p.Worked(1)
-		doubt, _ := a.v.Doubt(d)
-		if !a.Open(d) || now.Sub(doubt.At) < patience {
+		if e.p.Worked(1); !a.Open(d) {
 			continue
+		}
+		doubt, _ := a.v.Doubt(d)
+		if now.Sub(doubt.At) < patience {
+			continue
+		}
+		if read++; read > atOnce {
+			return // the next call for orders goes on
 		}
 		s.seen.Add(uint32(d))
 		r, _ := a.v.Routes.Route(d, buf[:0])
@@ -90,6 +94,7 @@ func (a *canvass) keepMismatches(now route.Time) {
 			a.keep(d, r, ttl, doubt.Hop)
 		}
 	}
+	s.read = now
 }
 
 // strayLanes adds their traces. One finds a single path, so while samples press it gets no more than its probes are worth.

@@ -84,7 +84,7 @@ func (a *canvass) comb(entry routeset.Dest) {
 		if single {
 			alike = d
 		}
-		ask := func(g ground, ttl int) { a.enlist(rankKey{class: class{ground: g}}, d, ttl) }
+		ask := func(g ground, ttl int) { a.enlist(a.rankFor(rankKey{class: class{ground: g}}), d, ttl) }
 		switch g, ttl := e.originGround(d, r); {
 		case g == sharesOrigin && first(stratum{alike: alike}):
 			// A change between ASes takes in the middle of a route, and most change its length.

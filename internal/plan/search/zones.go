@@ -8,7 +8,6 @@ import (
 	"changewatch.dev/changewatch/internal/plan/report"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/term"
-	"changewatch.dev/changewatch/internal/plan/watch"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -160,102 +159,4 @@ func (z *zone) aim(r route.Route) (crossed, ttl int) {
 func (z *zone) key(crossed int, kin bool) rankKey {
 	crossed = min(crossed, len(z.hops)) // a route may loop
 	return rankKey{class{z.ground, crossed == len(z.hops), kin, z.stray}, z, crossed}
-}
-
-const (
-	// firstDraw of the paths at each of a zone's hops are listed at once. More follow while they are worth a look.
-	firstDraw = 8
-	// mostKin of a stray's origin are listed at each vantage point.
-	mostKin = 384
-)
-
-// listZones lists the candidates of a few more zones.
-func (a *canvass) listZones() {
-	const atOnce = 8
-	for n := 0; n < atOnce && len(a.drawn) < len(a.e.zones.list); n++ {
-		z := a.e.zones.list[len(a.drawn)]
-		if a.drawn = append(a.drawn, 0); z.stray {
-			a.listKin(z)
-		}
-		if !z.repeat && !a.e.Background {
-			a.draw(len(a.drawn)-1, firstDraw)
-		}
-	}
-}
-
-func (a *canvass) listKin(z *zone) {
-	p := a.e.p
-	own, ok := p.Table.DestOf(z.dest)
-	if !ok {
-		return
-	}
-	a.consider(z, own, true)
-	if kin := p.Atlas.Dests(p.Atlas.Class(own).Origin); !a.e.AboutDests() && slices.ContainsFunc(z.hops, func(h route.Addr) bool { return len(a.v.Routes.Tree().Find(h)) > 0 }) {
-		for i, from := 0, p.rng.IntN(len(kin)+1); i < min(len(kin), mostKin); i++ {
-			a.consider(z, kin[(from+i)%len(kin)], true)
-		}
-	}
-}
-
-// draw lists some more of the paths at each hop of a zone, from the hop index. It reports whether there were any.
-func (a *canvass) draw(index, more int) (drew bool) {
-	z, tree, from := a.e.zones.list[index], a.v.Routes.Tree(), a.drawn[index]
-	a.drawn[index] += more
-	for _, hop := range z.hops {
-		if !z.stray && a.e.HasWide(hop) {
-			continue
-		}
-		nodes := tree.Find(hop)
-		ends := make([]int, len(nodes)+1)
-		for i, n := range nodes {
-			ends[i+1] = ends[i] + tree.Size(n)
-		}
-		moved, planted := a.v.Routes.ThroughOverlay(hop), ends[len(nodes)]
-		all := planted + len(moved)
-		drew = drew || from < all
-		for i, stride := from, watch.Stride(max(all, 1)); i < min(from+more, all); i++ {
-			at := (i*stride + a.pass*firstDraw*stride) % all
-			if at >= planted {
-				a.consider(z, moved[at-planted], false)
-				continue
-			}
-			n, _ := slices.BinarySearch(ends, at+1)
-			lo, _ := tree.Span(nodes[n-1])
-			a.consider(z, tree.Dest(lo+routeset.Pos(at-ends[n-1])), false)
-		}
-		a.e.p.Worked(uint64(all-planted+len(nodes)) / 8)
-	}
-	return drew
-}
-
-// redraw lists more of the likeliest ranks that have run out, if they are worth that or nothing else waits. It drops those that are spent.
-func (a *canvass) redraw() {
-	const atOnce = 2
-	var empty []*rank
-	for _, r := range a.order {
-		if len(r.waiting) == 0 {
-			if r.worth, r.listed = r.chance(), r.zone != nil && !r.kin; r.listed {
-				empty = append(empty, r)
-			}
-		}
-	}
-	idle := !slices.ContainsFunc(a.order, func(r *rank) bool { return r.zone != nil && len(r.waiting) > 0 })
-	slices.SortStableFunc(empty, byWorth)
-	for _, r := range empty[:min(len(empty), atOnce)] {
-		if i := slices.Index(a.e.zones.list, r.zone); r.worth >= worthLooking || idle {
-			r.listed = i < len(a.drawn) && a.draw(i, min(3*a.drawn[i], a.v.Budget())) || len(r.waiting) > 0
-		}
-	}
-	a.order = slices.DeleteFunc(a.order, func(r *rank) bool { return !r.listed })
-}
-
-func (a *canvass) consider(z *zone, d routeset.Dest, kin bool) {
-	var buf [route.MaxHops + 1]route.Addr
-	if a.e.p.Worked(4); !a.Open(d) || !z.stray && a.Covers(d) {
-		return
-	}
-	r, _ := a.v.Routes.Route(d, buf[:0])
-	if crossed, ttl := z.aim(r); crossed > 0 {
-		a.enlist(z.key(crossed, kin), d, ttl)
-	}
 }

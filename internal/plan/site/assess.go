@@ -184,7 +184,7 @@ func (t *Part) assess(room int) []candidate {
 			continue
 		}
 		// What another of the event's sites reports is not missing.
-		if len(t.parts) > 1 && g.standing != inferredMoved && t.marks[g.first].open() && t.BelievesMoved(t.Dests[g.first]) {
+		if len(t.parts) > 1 && g.standing != inferredMoved && wrong > 0 && t.Reports(t.Dests[g.first]) && t.marks[g.first].open() {
 			wrong, q.wrong, q.missing = wrong/16, q.wrong-open*wrong, q.missing-open*wrong
 		}
 		// Whole sources go their own way, so the others' samples are no reason to leave one out.

@@ -108,6 +108,8 @@ func (q *Inquiry) step(now route.Time) {
 	since := now.Sub(q.assessed)
 	if q.concluded {
 		every = max(every, 10*time.Second)
+	} else if q.urgency() < pressing {
+		every = max(every, min(time.Duration(q.groups)*100*time.Microsecond, now.Sub(max(q.Seen, q.Restarted))/8, 5*time.Second))
 	}
 	if q.assessed == 0 || (p.HasTime() || q.runsDry(now, every)) && (q.stale && since >= every || q.picked > 0 && since >= max(every, time.Second)) {
 		q.assess(now, every)
