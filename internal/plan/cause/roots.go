@@ -127,7 +127,8 @@ func (r Pace) Explains(part Part, c Cause) bool {
 	if c.share(func(p *Place) float64 { return one(p.dead()) }) > most && !part.decided() {
 		return false // two links of one border may fail one after the other
 	}
-	inTime := r.InTime(c, part.Cause, betweenASes) || 3*c.Moved() < part.Moved() && r.InTime(c, part.Cause, inTheDark)
+	// A small part may be found long after the rest, but not long before.
+	inTime := r.InTime(c, part.Cause, betweenASes) || 3*c.Moved() < part.Moved() && c.Seen() > part.Seen() && r.InTime(c, part.Cause, inTheDark)
 	return inTime && (part.Share >= common || !c.strange(part.Cause, c.Seen().Sub(part.Seen()).Abs()))
 }
 
