@@ -34,7 +34,8 @@ func (p *Judge) Returned(now route.Time, c *scene.Change) *scene.Footprint {
 		// The end of a cut on the event's own detour leads through its sites too.
 		kept := func(h route.Addr) bool { return was.By.HasJoined(h) && c.New.Crosses(h) && !was.From.Crosses(h) }
 		detoured := c.Old.Stop.Broken() && !was.By.Over() && slices.ContainsFunc(c.Old.Hops, kept)
-		regained := was.By.Regained(c.Old, c.New) || !was.By.Over() && was.By.OnDetour(c.Old) && was.By.BarredOnly(c.New)
+		healed := was.By.OnlyCuts() && c.Old.Stop.Broken() && c.New.Crosses(c.Old.Last()) && was.By.Regained(c.Old, withUnheard(c.New, was.From))
+		regained := healed || was.By.Regained(c.Old, c.New) || !was.By.Over() && was.By.OnDetour(c.Old) && was.By.BarredOnly(c.New)
 		back := !passed && (exact || !broke && !detoured && regained && (was.By.Over() || !was.By.OnlyPasses(was.From, c.New)))
 		if back && p.relapses(c, was.By) {
 			continue
@@ -90,6 +91,17 @@ func (p *Judge) Returned(now route.Time, c *scene.Change) *scene.Footprint {
 		}
 	}
 	return nil
+}
+
+// withUnheard gives a trace the hop of an earlier route that it has gone on from, where that router had no reply left for it.
+func withUnheard(r, earlier route.Route) route.Route {
+	for ttl := 2; ttl <= len(r.Hops); ttl++ {
+		if at := slices.Index(earlier.Hops, r.At(ttl)); !r.At(ttl-1).Answers() && r.At(ttl).Answers() && at > 0 {
+			r = r.Clone()
+			r.Hops[ttl-2] = earlier.Hops[at-1]
+		}
+	}
+	return r
 }
 
 // alongside returns the zones in which a returning path has left hops that it had both before its event and on the detour.
