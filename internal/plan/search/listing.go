@@ -1,6 +1,7 @@
 package search
 
 import (
+	"iter"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/plan/watch"
@@ -8,189 +9,151 @@ import (
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-// Far more candidates are listed than checked, so listing reads no route: a path's position in the tree says which hops it crosses.
+// A zone may have millions of candidates, of which a few are checked. So a rank is filled only when it is near the front.
 
 const (
-	// firstDraw of the paths at each of a zone's hops are listed at once. More follow while they are worth a look.
+	// firstDraw of the paths in each stratum are listed at once. More follow while they are worth a look.
 	firstDraw = 8
 	// mostKin of a stray's origin are listed at each vantage point.
 	mostKin = 384
+	// front is how many ranks may be asked between two sortings.
+	front = 16
 )
 
-// span is the paths with lo <= position < hi in a tree, which cross a hop at one TTL. So many of the hop's paths lie before them.
-type span struct {
-	lo, hi      routeset.Pos
-	ttl, before int
-}
-
-// spans are all of one hop, in order.
-type spans []span
-
-func spansOf(tree *routeset.Tree, hop route.Addr) spans {
-	nodes := tree.Find(hop)
-	all := make(spans, 0, len(nodes))
-	for _, n := range nodes {
-		lo, hi := tree.Span(n)
-		all = append(all, span{lo, hi, tree.Depth(n), all.paths()})
-	}
-	return all
-}
-
-func (s spans) paths() int {
-	if len(s) == 0 {
-		return 0
-	}
-	last := s[len(s)-1]
-	return last.before + int(last.hi-last.lo)
-}
-
-// nth returns the position of one of the hop's paths.
-func (s spans) nth(n int) routeset.Pos {
-	i, _ := slices.BinarySearchFunc(s, n+1, func(at span, n int) int { return at.before - n })
-	return s[i-1].lo + routeset.Pos(n-s[i-1].before)
-}
-
-// ttl returns that at which a path crosses the hop, or zero.
-func (s spans) ttl(pos routeset.Pos) int {
-	if i, _ := slices.BinarySearchFunc(s, pos+1, func(at span, pos routeset.Pos) int { return int(at.lo) - int(pos) }); i > 0 && pos < s[i-1].hi {
-		return s[i-1].ttl
-	}
-	return 0
-}
-
-// listing is one zone in a vantage point's tree.
-type listing struct {
-	*canvass
-	zone *zone
-	hops []spans
-	// last is the rank of the latest candidate, and mostly that of the next.
-	last *rank
-}
-
-func (a *canvass) listingOf(z *zone) *listing {
-	l := &listing{canvass: a, zone: z, hops: make([]spans, len(z.hops))}
-	for i, hop := range z.hops {
-		l.hops[i] = spansOf(a.v.Routes.Tree(), hop)
-		a.e.p.Worked(uint64(len(l.hops[i])) / 8)
-	}
-	return l
-}
-
-// listZones lists the candidates of a few more zones.
+// listZones gives a few more zones a rank, for the paths that cross most of each.
 func (a *canvass) listZones() {
 	const atOnce = 8
-	for n := 0; n < atOnce && len(a.drawn) < len(a.e.zones.list); n++ {
-		z := a.e.zones.list[len(a.drawn)]
-		a.drawn = append(a.drawn, 0)
-		draws := !z.repeat && !a.e.Background && (z.stray || slices.ContainsFunc(z.hops, func(h route.Addr) bool { return !a.e.HasWide(h) }))
-		if !draws && !z.stray {
+	for n := 0; n < atOnce && a.zoned < len(a.e.zones.list); n, a.zoned = n+1, a.zoned+1 {
+		z := a.e.zones.list[a.zoned]
+		if z.stray {
+			a.listKin(z)
+		}
+		if z.repeat || a.e.Background {
 			continue
 		}
-		l := a.listingOf(z)
-		if z.stray {
-			l.listKin()
+		crossed := 0
+		for _, hop := range z.hops {
+			if !a.covers(z, hop) && (len(a.v.Routes.Tree().Find(hop)) > 0 || a.v.Routes.Count(hop) > 0) {
+				crossed++
+			}
 		}
-		if draws {
-			l.draw(&a.drawn[len(a.drawn)-1], firstDraw)
+		if crossed > 0 {
+			a.queue(a.rankFor(z.key(crossed, false)))
 		}
 	}
 }
 
-func (l *listing) listKin() {
-	p := l.e.p
-	own, ok := p.Table.DestOf(l.zone.dest)
+// covers reports whether a site sees to all the paths at one of a zone's hops.
+func (a *canvass) covers(z *zone, hop route.Addr) bool { return !z.stray && a.e.HasWide(hop) }
+
+func (a *canvass) listKin(z *zone) {
+	p, tree := a.e.p, a.v.Routes.Tree()
+	own, ok := p.Table.DestOf(z.dest)
 	if !ok {
 		return
 	}
-	if l.byRoute(own, true); l.e.AboutDests() || !slices.ContainsFunc(l.hops, func(s spans) bool { return len(s) > 0 }) {
+	if a.listByRoute(z, own, true); a.e.AboutDests() {
 		return
 	}
 	kin := p.Atlas.Dests(p.Atlas.Class(own).Origin)
+	// A few routes are quicker to read than a busy hop's spans.
+	const few = 8
+	var spans []span
+	if len(kin) > few {
+		if spans = spansOf(tree, z.hops); len(spans) == 0 {
+			return
+		}
+	} else if !slices.ContainsFunc(z.hops, func(h route.Addr) bool { return len(tree.Find(h)) > 0 }) {
+		return
+	}
 	for i, from := 0, p.rng.IntN(len(kin)+1); i < min(len(kin), mostKin); i++ {
 		d := kin[(from+i)%len(kin)]
-		if pos, planted := l.v.Routes.Tree().Pos(d); planted {
-			l.byPosition(d, pos, true)
-		} else {
-			l.byRoute(d, true)
+		if pos, planted := tree.Pos(d); !planted || spans == nil || a.v.Routes.Overlay().Contains(uint32(d)) {
+			a.listByRoute(z, d, true)
+		} else if s := spanAt(spans, pos); s.hops != 0 && a.wants(z, d) {
+			a.enlist(a.rankFor(z.key(s.crossed(), true)), d, s.ttl)
 		}
 	}
+	p.Worked(uint64(len(spans) + min(len(kin), mostKin)))
 }
 
-// draw lists some more of the paths at each of the zone's hops, beyond those that have been drawn. It reports whether there were any.
-func (l *listing) draw(drawn *int, more int) (drew bool) {
-	from := *drawn
-	*drawn += more
-	for h, hop := range l.zone.hops {
-		if !l.zone.stray && l.e.HasWide(hop) {
-			continue
-		}
-		moved, planted := l.v.Routes.ThroughOverlay(hop), l.hops[h].paths()
-		all := planted + len(moved)
+// draw lists some more of a rank's paths, and reports whether there were any. The first draw makes the ranks of the zone's other paths.
+func (a *canvass) draw(r *rank) (drew bool) {
+	z, tree, from := r.zone, a.v.Routes.Tree(), r.drawn
+	r.drawn += min(max(3*from, firstDraw), a.v.Budget()/2+firstDraw)
+	// Each pass starts elsewhere.
+	turns := func(all int) iter.Seq[int] {
 		drew = drew || from < all
-		for i, stride := from, watch.Stride(max(all, 1)); i < min(from+more, all); i++ {
-			if at := (i + l.pass*firstDraw) * stride % all; at >= planted {
-				l.byRoute(moved[at-planted], false)
-			} else {
-				pos := l.hops[h].nth(at)
-				l.byPosition(l.v.Routes.Tree().Dest(pos), pos, false)
+		return func(yield func(int) bool) {
+			for i, stride := from, watch.Stride(max(all, 1)); i < min(r.drawn, all) && yield((i+a.pass*firstDraw)*stride%all); i++ {
+				a.e.p.Worked(2)
 			}
 		}
-		l.e.p.Worked(uint64(len(moved)) / 8)
+	}
+	covered := uint64(0)
+	for i, hop := range z.hops {
+		if a.covers(z, hop) {
+			covered |= 1 << i
+			continue
+		}
+		moved := a.v.Routes.ThroughOverlay(hop)
+		for at := range turns(len(moved)) {
+			a.listByRoute(z, moved[at], false)
+		}
+		a.e.p.Worked(uint64(len(moved)) / 8)
+	}
+	spans := spansOf(tree, z.hops)
+	a.e.p.Worked(uint64(len(spans)))
+	for _, t := range strataOf(slices.DeleteFunc(spans, func(s span) bool { return s.hops&covered != 0 })) {
+		if crossed := t.spans[0].crossed(); crossed != r.crossed {
+			if other := a.rankFor(z.key(crossed, false)); other.drawn == 0 {
+				a.queue(other)
+			}
+			continue
+		}
+		for at := range turns(t.paths()) {
+			pos, ttl := t.nth(at)
+			if d := tree.Dest(pos); a.wants(z, d) {
+				a.enlist(r, d, ttl)
+			}
+		}
 	}
 	return drew
 }
 
-// byPosition lists a path of the tree if it crosses the zone.
-func (l *listing) byPosition(d routeset.Dest, pos routeset.Pos, kin bool) {
-	crossed, last := 0, 0
-	for _, s := range l.hops {
-		if ttl := s.ttl(pos); ttl > 0 {
-			crossed, last = crossed+1, max(last, ttl)
-		}
-	}
-	if l.e.p.Worked(1); l.v.Routes.Overlay().Contains(uint32(d)) {
-		l.byRoute(d, kin)
-	} else if crossed > 0 && l.wants(d) {
-		l.enlist(l.rank(crossed, kin), d, last)
-	}
-}
-
-func (l *listing) byRoute(d routeset.Dest, kin bool) {
+func (a *canvass) listByRoute(z *zone, d routeset.Dest, kin bool) {
 	var buf [route.MaxHops + 1]route.Addr
-	if l.e.p.Worked(4); !l.wants(d) {
+	if a.e.p.Worked(4); !a.wants(z, d) {
 		return
 	}
-	r, _ := l.v.Routes.Route(d, buf[:0])
-	if crossed, ttl := l.zone.aim(r); crossed > 0 {
-		l.enlist(l.rank(crossed, kin), d, ttl)
+	r, _ := a.v.Routes.Route(d, buf[:0])
+	if crossed, ttl := z.aim(r); crossed > 0 {
+		a.enlist(a.rankFor(z.key(crossed, kin)), d, ttl)
 	}
 }
 
-func (l *listing) wants(d routeset.Dest) bool { return (l.zone.stray || !l.Covers(d)) && l.Open(d) }
+func (a *canvass) wants(z *zone, d routeset.Dest) bool { return (z.stray || !a.Covers(d)) && a.Open(d) }
 
-func (l *listing) rank(crossed int, kin bool) *rank {
-	if k := l.zone.key(crossed, kin); l.last == nil || l.last.rankKey != k {
-		l.last = l.rankFor(k)
+// refill lists more of the likeliest ranks that are empty, if they belong at the front. It drops those that are spent.
+func (a *canvass) refill() {
+	bar := 0.0
+	if len(a.order) > front {
+		bar = a.order[front].worth
 	}
-	return l.last
-}
-
-// redraw lists more of the likeliest ranks that have run out, if they are worth that or nothing else waits. It drops those that are spent.
-func (a *canvass) redraw() {
-	const atOnce = 2
 	var empty []*rank
 	for _, r := range a.order {
 		if len(r.waiting) == 0 {
 			if r.listed = r.zone != nil && !r.kin; r.listed {
-				r.worth, empty = r.chance(), append(empty, r)
+				if r.worth = r.chance(); r.worth > bar {
+					empty = append(empty, r)
+				}
 			}
 		}
 	}
-	idle := !slices.ContainsFunc(a.order, func(r *rank) bool { return r.zone != nil && len(r.waiting) > 0 })
 	slices.SortStableFunc(empty, byWorth)
-	for _, r := range empty[:min(len(empty), atOnce)] {
-		if i := slices.Index(a.e.zones.list, r.zone); r.worth >= worthLooking || idle {
-			r.listed = i < len(a.drawn) && a.listingOf(r.zone).draw(&a.drawn[i], min(3*a.drawn[i], a.v.Budget()/(2*len(r.zone.hops))+firstDraw)) || len(r.waiting) > 0
+	for _, r := range empty[:min(len(empty), front/2)] {
+		if r.listed = a.draw(r) || len(r.waiting) > 0; len(r.waiting) == 0 {
+			r.looks++ // where other work has nearly all its paths, it must not stay at the front
 		}
 	}
 	a.order = slices.DeleteFunc(a.order, func(r *rank) bool { return !r.listed })

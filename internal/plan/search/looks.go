@@ -33,11 +33,11 @@ func (a *canvass) searching(now route.Time) bool {
 		}
 	}
 	if a.pass < s.pass {
-		a.pass, a.at, a.drawn, a.sorted = s.pass, 0, nil, 0
+		a.pass, a.at, a.zoned, a.sorted = s.pass, 0, 0, 0
 		a.asked.Clear()
 		for _, r := range a.ranks {
 			if r.age(); r.ground < liesBeside {
-				r.waiting = nil
+				r.waiting, r.drawn = nil, 0
 			}
 		}
 	}
@@ -61,7 +61,7 @@ func (a *canvass) lookLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 
 // moreToList reports whether more candidates are to come.
 func (a *canvass) moreToList() bool {
-	return a.at < len(a.e.MovedDests()) || len(a.drawn) < len(a.e.zones.list) || slices.ContainsFunc(a.order, func(r *rank) bool { return r.zone != nil })
+	return a.at < len(a.e.MovedDests()) || a.zoned < len(a.e.zones.list) || slices.ContainsFunc(a.order, func(r *rank) bool { return r.zone != nil })
 }
 
 // nextLook checks a path of the first rank, unless that is worth too little.
@@ -92,7 +92,7 @@ func (a *canvass) nextLook(now route.Time, least float64) (spend.Task, bool) {
 			a.demote(from.rate())
 			return spend.CheckTask(d, spend.Onward(r, ttl), probe.Reach, func(now route.Time, f *shard.Finding) {
 				if from.underWay--; f != nil && !e.Over() && a.readLook(now, f, was, ttl, from.ground) {
-					hit()
+					a.noteHit(d, hit)
 				}
 			}), true
 		}

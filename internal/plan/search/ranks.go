@@ -87,16 +87,16 @@ func (y *yield) chanceWithout(own tally) float64 {
 	return (float64(hits) + priorLooks*prior) / float64(max(y.looks-own.looks, hits)+priorLooks)
 }
 
-// look counts a check as a miss, so that few go out before the first replies. It returns what makes a hit of it.
-func (y *yield) look() (hit func()) {
+// look counts a check as a miss, so that few go out before the first replies. It returns what makes a hit of it, or with -1 takes that back.
+func (y *yield) look() (hit func(by int)) {
 	if y.looks++; y.above == nil || y.given.looks >= mostGiven {
-		return func() { y.hits++ }
+		return func(by int) { y.hits = max(y.hits+by, 0) }
 	}
 	y.given.looks++
 	above := y.above.look()
-	return func() {
-		y.hits, y.given.hits = y.hits+1, y.given.hits+1
-		above()
+	return func(by int) {
+		y.hits, y.given.hits = max(y.hits+by, 0), max(y.given.hits+by, 0)
+		above(by)
 	}
 }
 
@@ -111,6 +111,8 @@ type rank struct {
 	rankKey
 	yield
 	waiting []look
+	// drawn is how many paths of each of its strata this pass has listed.
+	drawn int
 	// underWay counts its checks that have had no result yet.
 	underWay int
 	// worth is its place in the order, as last worked out, and listed says that it is in that.
@@ -170,7 +172,13 @@ func (a *canvass) enlist(r *rank, d routeset.Dest, ttl int) {
 	if ttl == 0 || len(r.waiting) > mostWaiting*a.v.Budget() || a.asked.Contains(uint32(lookAt(d, ttl))) {
 		return
 	}
-	if r.waiting = append(r.waiting, lookAt(d, ttl)); !r.listed {
+	r.waiting = append(r.waiting, lookAt(d, ttl))
+	a.queue(r)
+}
+
+// queue puts a rank in the order.
+func (a *canvass) queue(r *rank) {
+	if !r.listed {
 		a.order, r.listed = append(a.order, r), true
 	}
 }
@@ -193,9 +201,13 @@ const sortEvery = 300 * time.Millisecond
 
 // best returns the chance of the likeliest candidates, after listing some more.
 func (a *canvass) best(now route.Time) float64 {
-	if now.Sub(a.sorted) >= sortEvery {
-		a.redraw()
+	every := sortEvery
+	if len(a.order) > front && a.order[0].worth < worthLooking && a.zoned == len(a.e.zones.list) {
+		every *= 4
+	}
+	if now.Sub(a.sorted) >= every {
 		a.listZones()
+		a.refill()
 		a.listOrigins()
 		a.expected = 0
 		for _, r := range a.order {

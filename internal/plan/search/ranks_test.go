@@ -43,7 +43,7 @@ func TestRanksStartFromTheShareCrossedAndFollowTheirChecks(t *testing.T) {
 		t.Fatalf("one, two and three hops begin at %v, %v and %v", one.chance(), two.chance(), all.chance())
 	}
 	for range 4 {
-		one.look()()
+		one.look()(1)
 		all.look()
 	}
 	if one.chance() <= all.chance() {

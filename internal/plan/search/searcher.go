@@ -73,12 +73,11 @@ type canvass struct {
 	sorted route.Time
 	// expected is how many of those in fruitful ranks will differ.
 	expected float64
-	// In its present pass, it has been through at of the survey's origins, has drawn so many paths of each zone, and has asked some looks.
-	pass, at int
-	drawn    []int
-	asked    roaring.Bitmap
-	strays   strays
-	sweep    sweep
+	// In its present pass, it has been through at of the survey's origins, and zoned of the zones, and has asked some looks.
+	pass, at, zoned int
+	asked           roaring.Bitmap
+	strays          strays
+	sweep           sweep
 	// auditor is nil until the event is audited.
 	auditor *auditor
 }
@@ -118,7 +117,8 @@ func (e *Search) AbsorbSearch(from *Search) {
 func (e *Search) EndSurvey() {
 	e.survey.asked, e.zones, e.yields = nil, zones{}, map[rankKey]*yield{}
 	for _, a := range e.canvasses {
-		a.ranks, a.order, a.drawn, a.asked, a.strays.seen = nil, nil, nil, roaring.Bitmap{}, roaring.Bitmap{}
+		a.ranks, a.order, a.asked = nil, nil, roaring.Bitmap{}
+		a.strays.hits, a.strays.offered, a.strays.seen = nil, nil, roaring.Bitmap{}
 	}
 }
 
@@ -147,6 +147,7 @@ func (e *Search) SearchLanes(now route.Time, of *report.Account, lanes []spend.L
 	a := e.canvassOf(of)
 	if a.searching(now) {
 		a.keepMismatches(now)
+		a.judgeHits(now)
 		lanes = a.lookLanes(now, lanes)
 	}
 	if enough := audit.Enough(a.e.Size()); a.auditor != nil && a.e.Ledger() != nil && a.auditor.wants(enough) {

@@ -21,8 +21,35 @@ type strays struct {
 	seen             roaring.Bitmap
 	// traced counts the traces that they have had, and taken those of them that proved to be the event's.
 	traced, taken int
+	// hits count the checks that found some of them, until they are traced. offered are those that have been, in order.
+	hits    map[routeset.Dest]func(by int)
+	offered []hit
 	// read is when the shard's mismatches last were.
 	read route.Time
+}
+
+// hit is a check that differed. Most are stale imports, which any rank has, so it stands only if the event comes to report its path.
+type hit struct {
+	dest   routeset.Dest
+	count  func(by int)
+	traced route.Time
+}
+
+func (a *canvass) noteHit(d routeset.Dest, count func(by int)) {
+	if count(1); a.strays.hits == nil {
+		a.strays.hits = map[routeset.Dest]func(int){}
+	}
+	a.strays.hits[d] = count
+}
+
+// judgeHits takes back those whose paths triage has had time to give to the event, and has not.
+func (a *canvass) judgeHits(now route.Time) {
+	const ruling = 6 * time.Second
+	for s := &a.strays; len(s.offered) > 0 && now.Sub(s.offered[0].traced) >= ruling; {
+		if h := term.Pop(&s.offered); !a.Reports(h.dest) {
+			h.count(-1)
+		}
+	}
 }
 
 // share is the part of them that is expected to be the event's.
@@ -127,10 +154,13 @@ func (a *canvass) nextStray(now route.Time, queue *[]stray) (spend.Task, bool) {
 		}
 		a.strays.traced++
 		t := spend.TraceTask(s.Dest, s.TTL, probe.Reach)
-		t.Spreads, t.Done = true, func(_ route.Time, f *shard.Finding) {
+		t.Spreads, t.Done = true, func(now route.Time, f *shard.Finding) {
 			// The hop in question may have had no reply left for the trace.
 			if (f == nil || f.Change == nil && f.Result.Missed.Has(s.TTL)) && s.tries+1 < mostTries {
 				a.stray(queue, s.Suspect, s.tries+1)
+			} else if count := a.strays.hits[s.Dest]; count != nil {
+				a.strays.offered = append(a.strays.offered, hit{s.Dest, count, now})
+				delete(a.strays.hits, s.Dest)
 			}
 		}
 		return t, true

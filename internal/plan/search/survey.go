@@ -55,13 +55,13 @@ func (a *canvass) listOrigins() {
 // and a few at each hop near a narrow event.
 func (a *canvass) comb(entry routeset.Dest) {
 	e, p := a.e, a.e.p
-	type stratum struct {
+	type likes struct {
 		alike routeset.Dest
 		hop   route.Addr
 	}
 	var buf [route.MaxHops + 1]route.Addr
-	var seen []stratum
-	first := func(s stratum) bool {
+	var seen []likes
+	first := func(s likes) bool {
 		n := len(seen)
 		if !slices.Contains(seen, s) {
 			seen = append(seen, s)
@@ -79,19 +79,21 @@ func (a *canvass) comb(entry routeset.Dest) {
 		if sibling := single && i >= 0; !a.Open(d) || sibling && int(term.Mix(uint32(d), uint32(a.pass))>>8)%len(p.scene.Vantages()) != a.v.Index {
 			continue
 		}
-		r, _ := a.v.Routes.Route(d, buf[:0])
 		alike := p.Atlas.Class(d).Alike
 		if single {
 			alike = d
+		} else if n <= fewRoutes && slices.ContainsFunc(seen, func(s likes) bool { return s.alike == alike }) {
+			continue
 		}
+		r, _ := a.v.Routes.Route(d, buf[:0])
 		ask := func(g ground, ttl int) { a.enlist(a.rankFor(rankKey{class: class{ground: g}}), d, ttl) }
 		switch g, ttl := e.originGround(d, r); {
-		case g == sharesOrigin && first(stratum{alike: alike}):
+		case g == sharesOrigin && first(likes{alike: alike}):
 			// A change between ASes takes in the middle of a route, and most change its length.
 			if ask(g, ttl); !e.Dark && (!single || i < 0) {
 				ask(g, term.Answering(r, (ttl+1)/2))
 			}
-		case g != sharesOrigin && (g != crossesKey || !e.HasWide(r.At(ttl))) && first(stratum{alike, r.At(ttl)}):
+		case g != sharesOrigin && (g != crossesKey || !e.HasWide(r.At(ttl))) && first(likes{alike, r.At(ttl)}):
 			ask(g, ttl)
 		}
 		for i, hop := range r.Hops {
