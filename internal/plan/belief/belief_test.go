@@ -45,7 +45,7 @@ func (s site) sample(n int, fair bool, moved func(path) bool) {
 	}
 }
 
-func (s site) chance(p path) float64 { return s.Estimate(s.row(p), p.class()).Chance }
+func (s site) chance(p path) float64 { return s.Estimate(s.row(p), p.class(), new(belief.Memo)).Chance }
 
 // Nothing tells the model which trait decides.
 func TestAnyTraitThatDecidesIsFound(t *testing.T) {
@@ -148,7 +148,7 @@ func TestAnUnsampledClassIsJudgedByTheASesAboveIt(t *testing.T) {
 	}
 	affected, found := 0, 0
 	for _, n := range order[classes/2:] {
-		chance := m.Estimate(m.Row(1, 1), class(n)).Chance
+		chance := m.Estimate(m.Row(1, 1), class(n), new(belief.Memo)).Chance
 		if !moved(n) && chance > 0.5 {
 			t.Errorf("class %d has stayed, and has a chance of %.2f", n, chance)
 		}

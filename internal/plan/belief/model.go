@@ -112,6 +112,8 @@ type cellKey struct {
 type Model struct {
 	word    *Word
 	version int
+	// epoch changes when all memos are void.
+	epoch   uint16
 	rows    map[rowKey]*Row
 	legs    map[Leg]*leg
 	sources map[Source]*Count
@@ -145,13 +147,13 @@ func newRecord(first Count) record {
 // New returns a model that starts from some fair samples of the whole site.
 func New(word *Word, first Count) *Model {
 	return &Model{
-		word: word, version: 1, rows: map[rowKey]*Row{}, legs: map[Leg]*leg{}, sources: map[Source]*Count{}, cells: map[cellKey]Count{},
+		word: word, version: 1, epoch: 1, rows: map[rowKey]*Row{}, legs: map[Leg]*leg{}, sources: map[Source]*Count{}, cells: map[cellKey]Count{},
 		sampled: map[atlas.Origin]bool{}, judged: map[key]float64{}, first: first, record: newRecord(first),
 	}
 }
 
 // Listen makes the model part of another event.
-func (m *Model) Listen(word *Word) { m.word = word }
+func (m *Model) Listen(word *Word) { m.word, m.epoch = word, m.epoch+1 }
 
 // Row returns the row of a source and a leg.
 func (m *Model) Row(s Source, l Leg) *Row {
@@ -176,32 +178,37 @@ func cellsOf(r *Row, c atlas.Class) [3]cellKey {
 
 // Witness returns the nearest evidence on a row's paths to a class, and its count.
 func (m *Model) Witness(r *Row, c atlas.Class) (Witness, Count) {
+	n, count := m.nearest(r, c)
+	w := Witness{Nearness: n, lean: count.roughLean()}
+	if m.ranks(n) {
+		w.rank = m.word.rank(m.word.ranking(c))
+	}
+	return w, count
+}
+
+func (m *Model) nearest(r *Row, c atlas.Class) (Nearness, Count) {
 	if r.leg.Total() > 0 && m.sampled[c.Origin] && m.cells[cellsOf(r, c)[2]].Total() > 0 {
 		for _, key := range cellsOf(r, c) {
 			if count := m.cells[key]; count.Total() > 0 {
-				return m.witness(Nearness(key.nearness), count, c), count
+				return Nearness(key.nearness), count
 			}
 		}
 	}
 	origin := m.word.origins[c.Origin]
 	if origin.Total() == 0 {
-		return m.witness(SameProvider, Count{}, c), Count{}
+		return SameProvider, Count{}
 	}
 	if alike := m.word.alike[c.Alike]; alike.Total() > 0 {
-		return m.witness(RoutedAlike, alike, c), alike
+		return RoutedAlike, alike
 	}
-	return m.witness(SameOrigin, origin, c), origin
+	return SameOrigin, origin
 }
 
-func (m *Model) witness(n Nearness, count Count, c atlas.Class) Witness {
-	w := Witness{Nearness: n, lean: count.roughLean()}
-	// Where all move, or an origin's classes move together, the cones explain nothing and are costly to look up.
+// ranks reports whether the cones have a say beside such a witness. Where all move, or an origin's classes move together, they explain nothing.
+func (m *Model) ranks(n Nearness) bool {
 	const divided = 8
 	sibling := n == SameOrigin || n == SameLegAndOrigin
-	if n == SameProvider && m.fresh.Stayed > 0 || sibling && m.surprises[SameOrigin]+m.surprises[SameLegAndOrigin] >= divided {
-		w.rank = m.word.rank(c)
-	}
-	return w
+	return n == SameProvider && m.fresh.Stayed > 0 || sibling && m.surprises[SameOrigin]+m.surprises[SameLegAndOrigin] >= divided
 }
 
 // Rate returns the share of the site's cells that have moved.
@@ -230,6 +237,7 @@ func (m *Model) mistrust(n Nearness) float64 {
 // Add takes in a sample.
 func (m *Model) Add(s Sample) {
 	m.version++
+	m.word.news.note(s.Class.Origin)
 	r := s.Row
 	w, count := m.Witness(r, s.Class)
 	m.log = append(m.log, entry{s, w, count})
@@ -299,8 +307,8 @@ type Estimate struct {
 }
 
 // Estimate judges a row's paths to a class. Each record refines the one before, as far as it has the samples to.
-func (m *Model) Estimate(r *Row, c atlas.Class) Estimate {
-	w, _ := m.Witness(r, c)
+func (m *Model) Estimate(r *Row, c atlas.Class, memo *Memo) Estimate {
+	w := m.recall(memo, r, c)
 	if r.last.version == m.version && r.last.witness == w {
 		return r.last.Estimate
 	}

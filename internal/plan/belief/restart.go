@@ -78,7 +78,7 @@ func (m *Model) Reclass(word *Word, classOf func(routeset.Dest) atlas.Class) {
 
 // reset empties the counts in place, since rows point at them.
 func (m *Model) reset() {
-	m.version++
+	m.version, m.epoch = m.version+1, m.epoch+1
 	m.record = newRecord(m.first)
 	for _, l := range m.legs {
 		*l = leg{}
@@ -101,6 +101,7 @@ func (w *Word) forgetStays(until route.Time) {
 	})
 	if len(w.stays) < had {
 		w.cones.doubt()
+		w.news.noteAll()
 		w.edition++
 	}
 }

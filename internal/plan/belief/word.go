@@ -19,6 +19,7 @@ type Word struct {
 	ranked   map[routeset.Dest]*ranking
 	edition  int32
 	outdated bool
+	news     news
 }
 
 type ranking struct {
@@ -67,8 +68,7 @@ func (w *Word) ranking(c atlas.Class) *ranking {
 }
 
 // rank returns what the ASes above a class say of it.
-func (w *Word) rank(c atlas.Class) rank {
-	r := w.ranking(c)
+func (w *Word) rank(r *ranking) rank {
 	if r.edition != w.edition {
 		r.edition, r.rank = w.edition, w.cones.rank(r.traits)
 	}

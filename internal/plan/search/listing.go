@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/plan/watch"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -26,7 +27,7 @@ func (a *canvass) listZones() {
 	for n := 0; n < atOnce && a.zoned < len(a.e.zones.list); n, a.zoned = n+1, a.zoned+1 {
 		z := a.e.zones.list[a.zoned]
 		if z.stray {
-			a.listKin(z)
+			a.listKin(z, nil)
 		}
 		if z.repeat || a.e.Background {
 			continue
@@ -38,7 +39,7 @@ func (a *canvass) listZones() {
 			}
 		}
 		if crossed > 0 {
-			a.queue(a.rankFor(z.key(crossed, false)))
+			a.expect(a.rankFor(z.key(crossed, false)))
 		}
 	}
 }
@@ -46,44 +47,69 @@ func (a *canvass) listZones() {
 // covers reports whether a site sees to all the paths at one of a zone's hops.
 func (a *canvass) covers(z *zone, hop route.Addr) bool { return !z.stray && a.e.HasWide(hop) }
 
-func (a *canvass) listKin(z *zone) {
+// listKin lists the first few of a stray's origin in each rank, or else more of one rank's.
+func (a *canvass) listKin(z *zone, only *rank) {
 	p, tree := a.e.p, a.v.Routes.Tree()
 	own, ok := p.Table.DestOf(z.dest)
 	if !ok {
 		return
 	}
-	if a.listByRoute(z, own, true); a.e.AboutDests() {
+	from, to := 0, firstDraw
+	if only != nil {
+		from = max(only.drawn, firstDraw)
+		to, only.drawn = 4*from, 4*from
+	} else {
+		a.listByRoute(z, own, true)
+	}
+	if a.e.AboutDests() || !slices.ContainsFunc(z.hops, func(h route.Addr) bool { return len(tree.Find(h)) > 0 }) {
 		return
 	}
-	kin := p.Atlas.Dests(p.Atlas.Class(own).Origin)
-	// A few routes are quicker to read than a busy hop's spans.
-	const few = 8
+	var buf [route.MaxHops + 1]route.Addr
+	var found [route.MaxHops + 1]int
 	var spans []span
-	if len(kin) > few {
-		if spans = spansOf(tree, z.hops); len(spans) == 0 {
-			return
-		}
-	} else if !slices.ContainsFunc(z.hops, func(h route.Addr) bool { return len(tree.Find(h)) > 0 }) {
-		return
+	kin := p.Atlas.Dests(p.Atlas.Class(own).Origin)
+	if len(kin) > firstDraw { // a few routes are quicker to read than a busy hop's spans
+		spans = spansOf(tree, z.hops)
 	}
-	for i, from := 0, p.rng.IntN(len(kin)+1); i < min(len(kin), mostKin); i++ {
-		d := kin[(from+i)%len(kin)]
-		if pos, planted := tree.Pos(d); !planted || spans == nil || a.v.Routes.Overlay().Contains(uint32(d)) {
-			a.listByRoute(z, d, true)
-		} else if s := spanAt(spans, pos); s.hops != 0 && a.wants(z, d) {
-			a.enlist(a.rankFor(z.key(s.crossed(), true)), d, s.ttl)
+	for i, start := 0, int(term.Mix(uint32(own), uint32(a.pass+a.v.Index))>>8); i < min(len(kin), mostKin); i++ {
+		d, crossed, ttl := kin[(start+i)%len(kin)], 0, 0
+		if pos, planted := tree.Pos(d); planted && spans != nil && !a.v.Routes.Overlay().Contains(uint32(d)) {
+			s := spanAt(spans, pos)
+			crossed, ttl = s.crossed(), s.ttl
+		} else {
+			r, _ := a.v.Routes.Route(d, buf[:0])
+			crossed, ttl = z.aim(r)
+		}
+		if crossed = min(crossed, len(z.hops)); crossed == 0 || only != nil && crossed != only.crossed {
+			continue
+		}
+		switch found[crossed]++; {
+		case found[crossed] == to+1:
+			a.expect(a.rankFor(z.key(crossed, true)))
+		case found[crossed] > from && found[crossed] <= to && a.wants(z, d):
+			a.enlist(a.rankFor(z.key(crossed, true)), d, ttl)
 		}
 	}
 	p.Worked(uint64(len(spans) + min(len(kin), mostKin)))
 }
 
-// draw lists some more of a rank's paths, and reports whether there were any. The first draw makes the ranks of the zone's other paths.
-func (a *canvass) draw(r *rank) (drew bool) {
+// expect notes that a rank has paths which are not listed.
+func (a *canvass) expect(r *rank) {
+	r.more = true
+	a.queue(r)
+}
+
+// draw lists some more of a rank's paths, and makes the ranks of the zone's other paths.
+func (a *canvass) draw(r *rank) {
+	if r.more = false; r.kin {
+		a.listKin(r.zone, r)
+		return
+	}
 	z, tree, from := r.zone, a.v.Routes.Tree(), r.drawn
 	r.drawn += min(max(3*from, firstDraw), a.v.Budget()/2+firstDraw)
 	// Each pass starts elsewhere.
 	turns := func(all int) iter.Seq[int] {
-		drew = drew || from < all
+		r.more = r.more || r.drawn < all
 		return func(yield func(int) bool) {
 			for i, stride := from, watch.Stride(max(all, 1)); i < min(r.drawn, all) && yield((i+a.pass*firstDraw)*stride%all); i++ {
 				a.e.p.Worked(2)
@@ -107,7 +133,7 @@ func (a *canvass) draw(r *rank) (drew bool) {
 	for _, t := range strataOf(slices.DeleteFunc(spans, func(s span) bool { return s.hops&covered != 0 })) {
 		if crossed := t.spans[0].crossed(); crossed != r.crossed {
 			if other := a.rankFor(z.key(crossed, false)); other.drawn == 0 {
-				a.queue(other)
+				a.expect(other)
 			}
 			continue
 		}
@@ -118,7 +144,6 @@ func (a *canvass) draw(r *rank) (drew bool) {
 			}
 		}
 	}
-	return drew
 }
 
 func (a *canvass) listByRoute(z *zone, d routeset.Dest, kin bool) {
@@ -143,18 +168,18 @@ func (a *canvass) refill() {
 	var empty []*rank
 	for _, r := range a.order {
 		if len(r.waiting) == 0 {
-			if r.listed = r.zone != nil && !r.kin; r.listed {
+			if r.listed = r.more; r.listed {
 				if r.worth = r.chance(); r.worth > bar {
 					empty = append(empty, r)
 				}
 			}
 		}
 	}
+	a.order = slices.DeleteFunc(a.order, func(r *rank) bool { return !r.listed })
 	slices.SortStableFunc(empty, byWorth)
 	for _, r := range empty[:min(len(empty), front/2)] {
-		if r.listed = a.draw(r) || len(r.waiting) > 0; len(r.waiting) == 0 {
+		if a.draw(r); len(r.waiting) == 0 {
 			r.looks++ // where other work has nearly all its paths, it must not stay at the front
 		}
 	}
-	a.order = slices.DeleteFunc(a.order, func(r *rank) bool { return !r.listed })
 }

@@ -37,7 +37,7 @@ func (a *canvass) searching(now route.Time) bool {
 		a.asked.Clear()
 		for _, r := range a.ranks {
 			if r.age(); r.ground < liesBeside {
-				r.waiting, r.drawn = nil, 0
+				r.waiting, r.drawn, r.more = nil, 0, false
 			}
 		}
 	}

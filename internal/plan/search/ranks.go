@@ -111,8 +111,9 @@ type rank struct {
 	rankKey
 	yield
 	waiting []look
-	// drawn is how many paths of each of its strata this pass has listed.
+	// drawn is how many paths of each of its strata this pass has listed, and more says that there are others.
 	drawn int
+	more  bool
 	// underWay counts its checks that have had no result yet.
 	underWay int
 	// worth is its place in the order, as last worked out, and listed says that it is in that.

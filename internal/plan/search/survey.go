@@ -39,14 +39,19 @@ func (e *Search) pass(now route.Time) int {
 	return n
 }
 
-// listOrigins lists the candidates of a few more origins, unless enough wait that are worth a look.
+// listOrigins lists the candidates of a few more origins, slowly if many wait and no fruitful rank is short of them.
 func (a *canvass) listOrigins() {
-	if slices.ContainsFunc(a.order, func(r *rank) bool {
-		return r.zone == nil && r.ground < liesBeside && r.worth >= promising/3 && 2*len(r.waiting) > mostWaiting*a.v.Budget()
-	}) {
-		return
+	waiting, wanted := 0, false
+	for g := crossesKey; g < liesBeside && a.at < len(a.e.MovedDests()); g++ {
+		if r := a.ranks[rankKey{class: class{ground: g}}]; r != nil {
+			waiting, wanted = waiting+len(r.waiting), wanted || len(r.waiting) < a.v.Budget() && r.chance() >= worthLooking
+		}
 	}
-	for n := 0; a.at < len(a.e.MovedDests()) && n < a.v.Budget()/4+16; a.at, n = a.at+1, n+1 {
+	atOnce := a.v.Budget()/4 + 16
+	if waiting > a.v.Budget() && !wanted {
+		atOnce /= 8
+	}
+	for n := 0; a.at < len(a.e.MovedDests()) && n < atOnce; a.at, n = a.at+1, n+1 {
 		a.comb(a.e.MovedDests()[a.at])
 	}
 }

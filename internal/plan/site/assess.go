@@ -142,7 +142,7 @@ func (t *Part) assess(room int) []candidate {
 			q.tally(g)
 			continue
 		}
-		e, was := q.model.Estimate(g.row, g.class), g.standing
+		e, was := q.model.Estimate(g.row, g.class, &g.memo), g.standing
 		if n := g.row.FromSource(); g.row.Source <= sprayed && q.failed() {
 			// No check can show that a path would have crossed a link that is gone. The prediction stands until some disprove it.
 			e.Chance = n.Rate(0.98, 8)
@@ -193,7 +193,7 @@ func (t *Part) assess(room int) []candidate {
 			wrong, q.wrong = wrong+unknown, q.wrong+open*unknown
 		}
 		// The first samples of a leg speak for all of it.
-		if n := float64(g.row.OnLeg().Total()); n < 8 {
+		if n := float64(g.row.OnLeg().Total()); n < 8 && wrong > 0 {
 			open += float64(q.legPaths[g.row.Leg]) / (2 * (1 + n) * (1 + n))
 		}
 		best.offer(candidate{t, g, float32(wrong * open)}, e.Unsampled)

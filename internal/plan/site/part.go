@@ -57,6 +57,7 @@ type Part struct {
 type group struct {
 	row   *belief.Row
 	class atlas.Class
+	memo  belief.Memo
 	// first is the head of its list. open counts the members that no probe has settled, and seen those that one showed to have moved.
 	first, open, seen int32
 	// ttl is that of the site's hop.
