@@ -98,3 +98,20 @@ func BenchmarkLearning(b *testing.B) {
 		}
 	}
 }
+
+func TestASketchIsOneOfThePredictedWays(t *testing.T) {
+	var book detour.Book
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 500 {
+		old, next := fanOut(rng)
+		d, _ := detour.Traced("vp", old, next, nil)
+		book.Add(d)
+	}
+	for range 100 {
+		old, _ := fanOut(rng)
+		want, _ := book.Predict(detour.Path{VP: "vp", Old: old})
+		if got, ok := book.Sketch(nil, "vp", old); !ok || got.Equal(old) || !want.Admits(got) {
+			t.Fatalf("got %v, where the prediction is %v", got, want)
+		}
+	}
+}

@@ -66,8 +66,24 @@ func (b *Book) Predict(p Path) (Prediction, bool) {
 func (b *Book) Weigh(vp route.VP, old route.Route) Basis {
 	c := b.model().composer(Path{VP: vp, Old: old})
 	defer c.release()
-	return c.basis(c.walk(wary) || c.walk(eager) || c.walk(rash))
+	return c.basis(c.walkAny())
 }
+
+// Sketch appends one way that such a path may have taken, in a third of the time of Predict. It has no choices, and is not always the likeliest.
+func (b *Book) Sketch(hops []route.Addr, vp route.VP, old route.Route) (route.Route, bool) {
+	c := b.model().composer(Path{VP: vp, Old: old})
+	defer c.release()
+	if !c.walkAny() {
+		return route.Route{}, false
+	}
+	r := route.Route{Hops: route.Trim(append(hops, c.hops...)), Stop: old.Stop, Code: old.Code}
+	if c.back == none {
+		r.Stop, r.Code = c.end.stop, c.end.code
+	}
+	return r, true
+}
+
+func (c *composer) walkAny() bool { return c.walk(wary) || c.walk(eager) || c.walk(rash) }
 
 // Complete adds to a path's traced route the hops that only other traces heard, and reports whether there were any.
 // The routers on a detour are the likeliest to run out of replies.

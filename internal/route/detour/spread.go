@@ -11,8 +11,9 @@ import (
 type lattice struct {
 	places []place
 	ways   []way
-	// first holds by TTL one more than the index of its first place, or 0.
-	first [route.MaxHops + 1]int32
+	// first and last hold by TTL one more than the index of such a place, or 0. latest does so by router.
+	first, last [route.MaxHops + 1]int32
+	latest      []int32
 	// networks holds by TTL the AS that a way must be in, or 0.
 	networks [route.MaxHops + 1]route.ASN
 }
@@ -21,8 +22,8 @@ type lattice struct {
 type place struct {
 	router routerID
 	ttl    int
-	// next is like lattice.first, for the place after it at its TTL.
-	next int32
+	// next is like lattice.first, for the place after it at its TTL, and earlier for the one before it at its router.
+	next, earlier int32
 	// goal says that the rest of the route is known from here.
 	goal bool
 	// anchor is the router at which a way from here is back on the route that was found.
@@ -47,18 +48,31 @@ const (
 	sooner, later = 3, 3
 )
 
-func (t *lattice) reset() { *t = lattice{places: t.places[:0], ways: t.ways[:0]} }
+func (t *lattice) reset(routers int) {
+	for _, p := range t.places {
+		t.latest[p.router] = 0
+	}
+	if len(t.latest) < routers {
+		t.latest = make([]int32, 2*routers)
+	}
+	*t = lattice{places: t.places[:0], ways: t.ways[:0], latest: t.latest}
+}
 
 func (t *lattice) place(r routerID, ttl int) int {
-	at := &t.first[ttl]
-	for ; *at != 0; at = &t.places[*at-1].next {
-		if t.places[*at-1].router == r {
-			return int(*at - 1)
+	for at := t.latest[r]; at != 0; at = t.places[at-1].earlier {
+		if t.places[at-1].ttl == ttl {
+			return int(at - 1)
 		}
 	}
-	*at = int32(len(t.places) + 1)
-	t.places = append(t.places, place{router: r, ttl: ttl, by: none, anchor: none})
-	return len(t.places) - 1
+	t.places = append(t.places, place{router: r, ttl: ttl, earlier: t.latest[r], by: none, anchor: none})
+	at := int32(len(t.places))
+	if t.last[ttl] == 0 {
+		t.first[ttl] = at
+	} else {
+		t.places[t.last[ttl]-1].next = at
+	}
+	t.last[ttl], t.latest[r] = at, at
+	return int(at - 1)
 }
 
 func (t *lattice) connect(id linkID, from, to int) {
@@ -71,7 +85,7 @@ func (t *lattice) connect(id linkID, from, to int) {
 func (c *composer) spread() Prediction {
 	p := Prediction{Route: route.Route{Hops: slices.Clone(c.hops), Stop: c.Old.Stop, Code: c.Old.Code}}
 	t := &c.lattice
-	t.reset()
+	t.reset(len(c.routers))
 	shift := len(c.hops) - len(c.Old.Hops)
 	if c.back == none {
 		p.Stop, p.Code = c.end.stop, c.end.code
