@@ -16,6 +16,8 @@ type internet struct {
 
 	sources  []source
 	gateways map[routerID]bool
+	// home is the provider's AS. Where vantage points are anywhere, it is that of the first.
+	home asID
 	// upstream holds the ASes of the vantage points and all above them, by slot.
 	upstream []asID
 	dests    []destination

@@ -26,6 +26,7 @@ const (
 	saltPolicy
 	_
 	saltDegradation
+	saltFeeds
 )
 
 // mix is the finaliser of SplitMix64.

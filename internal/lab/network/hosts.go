@@ -96,6 +96,9 @@ func (g *internet) placeVPs(count int, placement scenario.Placement) {
 		g.sources = append(g.sources, source{r, g.links[g.addLink(r, r, 0)].into(r)})
 		g.upstream = append(g.upstream, g.systems[g.asOf(r)].above...)
 	}
+	if g.home = hosts[0][0]; placement == scenario.Internet {
+		g.home = g.asOf(g.sources[0].router)
+	}
 	slices.Sort(g.upstream)
 	g.upstream = slices.Compact(g.upstream)
 	for slot, a := range g.upstream {

@@ -27,8 +27,14 @@ func (e *episode) known(r routerID, t time.Duration) bool {
 	if !e.converging(t) {
 		return true
 	}
+	from, until := e.knownSpan(r)
+	return t >= from && t < until
+}
+
+// knownSpan returns those two moments.
+func (e *episode) knownSpan(r routerID) (from, until time.Duration) {
 	luck, span := mix(e.salt^uint64(r)), float64(e.Converge)
-	return t >= e.At+time.Duration(unit(luck)*span) && t < e.Undo+time.Duration(unit(mix(luck))*span)
+	return e.At + time.Duration(unit(luck)*span), e.Undo + time.Duration(unit(mix(luck))*span)
 }
 
 // counts reports whether it is in force at a settled moment.

@@ -141,6 +141,7 @@ func (p *parser) network(n *yaml.Node) error {
 		"recorded_at":   moment(&net.RecordedAt),
 		"ipv6":          share(&net.IPv6),
 		"split_origins": share(&net.SplitOrigins),
+		"feeds":         oneOf(&net.Feeds, NoFeeds, OwnFeeds, HomeFeeds),
 		"noise":         p.noise,
 	}.read(n)
 	switch {
@@ -148,6 +149,8 @@ func (p *parser) network(n *yaml.Node) error {
 		return err
 	case len(net.Recorded) > 0 && net.ASGraph != "":
 		return errorAt(keyOf(n, "as_graph"), "as_graph cannot be used with recorded traces")
+	case len(net.Recorded) > 0 && net.Feeds != NoFeeds:
+		return errorAt(keyOf(n, "feeds"), "feeds cannot be used with recorded traces, which have no routers")
 	case len(net.Recorded) == 0 && !net.RecordedAt.IsZero():
 		return errorAt(keyOf(n, "recorded_at"), "recorded_at needs files under recorded")
 	}

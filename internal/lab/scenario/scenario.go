@@ -36,6 +36,16 @@ const (
 	Internet Placement = "internet"
 )
 
+// Feeds says which routers send their best routes by BMP.
+type Feeds string
+
+// OwnFeeds come from each vantage point's first router, and HomeFeeds from the provider's routers alone.
+const (
+	NoFeeds   Feeds = "none"
+	OwnFeeds  Feeds = "own"
+	HomeFeeds Feeds = "home"
+)
+
 // Network describes the simulated Internet. File names are ready to open.
 type Network struct {
 	Routers       int
@@ -49,6 +59,7 @@ type Network struct {
 	IPv6       float64
 	// SplitOrigins is the chance that two prefixes of one origin take different AS paths from a vantage point.
 	SplitOrigins float64
+	Feeds        Feeds
 	Noise        Noise
 }
 
@@ -154,7 +165,7 @@ func Default() Scenario {
 	return Scenario{
 		Name: "core-link", Seed: 1, Duration: 300 * time.Second, Budget: 300,
 		Network: Network{
-			Routers: 200_000, VantagePoints: 400, Destinations: 250_000, Placement: Provider, SplitOrigins: 0.2,
+			Routers: 200_000, VantagePoints: 400, Destinations: 250_000, Placement: Provider, SplitOrigins: 0.2, Feeds: NoFeeds,
 			Noise: Noise{
 				SilentRouters: 0.08, SilentDestinations: 0.3, RateLimitedRouters: 0.3, ICMPRate: 100, Loss: 0.01,
 				PerFlowBalancers: 0.25, PerPacketBalancers: 0.01, SourceRouted: 0.02, HiddenTunnels: 0.1, Churn: 0.2,
