@@ -78,6 +78,7 @@ type Stage struct {
 	probers []*rig.Process
 	saying  sync.Mutex
 	bulk    bulk
+	routers routers
 	// meter is nil for servers of the stage's own.
 	meter *meter
 	// joinToken is empty if the servers need none.
@@ -103,6 +104,9 @@ func Open(ctx context.Context, cfg Config) (*Stage, error) {
 }
 
 func (s *Stage) open(ctx context.Context) (err error) {
+	if s.hasFeeds() && len(s.Servers) > 0 {
+		return errors.New("a scenario with feeds needs servers of its own, since it must know where they listen for BMP")
+	}
 	if err := s.startSimulator(); err != nil {
 		return err
 	}
@@ -134,8 +138,10 @@ func (s *Stage) open(ctx context.Context) (err error) {
 	s.Sayf("loading %d vantage points with %d destinations each", len(s.Net.VPs), len(s.Net.Dests))
 	began := time.Now()
 	err = s.load(ctx, imports)
-	s.Load = time.Since(began)
-	return err
+	if s.Load = time.Since(began); err != nil {
+		return err
+	}
+	return s.connectRouters(ctx)
 }
 
 func (s *Stage) startServers(ctx context.Context) (err error) {
@@ -154,8 +160,12 @@ func (s *Stage) startServers(ctx context.Context) (err error) {
 	}
 	for i, address := range s.Servers {
 		args := []string{"server", "--listen", address, "--peers", strings.Join(s.Servers, ",")}
+		listening, err := s.listenToRouters()
+		if err != nil {
+			return err
+		}
 		p, err := s.start(rig.Spec{
-			Name: "server" + strconv.Itoa(i), Args: append(args, s.cfg.ServerArgs...), Machine: true, Address: address,
+			Name: "server" + strconv.Itoa(i), Args: slices.Concat(args, listening, s.cfg.ServerArgs), Machine: true, Address: address,
 			Env: []string{"GOMAXPROCS=" + strconv.Itoa(min(serverCores, runtime.GOMAXPROCS(0)))},
 		})
 		if err != nil {
@@ -253,6 +263,7 @@ func (s *Stage) Start(ctx context.Context) error {
 	s.saying.Lock()
 	s.Zero = zero
 	s.saying.Unlock()
+	s.routers.start(zero)
 	Sleep(ctx, -s.Clock())
 	return ctx.Err()
 }
@@ -360,6 +371,7 @@ func (s *Stage) Err() error { return s.rig.Err() }
 
 // Close stops every process.
 func (s *Stage) Close() {
+	s.routers.close()
 	if s.meter != nil {
 		s.meter.stop()
 	}

@@ -35,6 +35,7 @@ type session struct {
 	ownEnds   map[peerKey]netip.Addr
 	began     time.Time
 	announced *announced
+	ways      ways
 	// unended counts the tables that have begun, and have had no End-of-RIB.
 	unended int
 	// behind says that more of those has been received than heard, such as the first half of a message.
@@ -66,7 +67,8 @@ func (k peerKey) global() bool {
 }
 
 func (f *Feeds) newSession(router netip.Addr) *session {
-	return &session{router: router, queue: f.queue, peerings: map[peerKey]*peering{}, record: &f.record, ownEnds: map[peerKey]netip.Addr{}, began: time.Now(), announced: &f.announced}
+	return &session{router: router, queue: f.queue, peerings: map[peerKey]*peering{}, record: &f.record, ownEnds: map[peerKey]netip.Addr{}, began: time.Now(), announced: &f.announced,
+		ways: f.newWays(router)}
 }
 
 func (s *session) peering(peer peerKey) *peering {
@@ -82,6 +84,7 @@ func (s *session) peering(peer peerKey) *peering {
 func (f *Feeds) readBMP(router netip.Addr, r io.Reader) error {
 	s := f.newSession(router)
 	defer f.announced.drop(s)
+	defer s.ways.feed.Disconnect()
 	messages := bufio.NewScanner(r)
 	messages.Buffer(nil, mostBMP)
 	messages.Split(func(data []byte, atEOF bool) (int, []byte, error) {
@@ -130,17 +133,19 @@ func (s *session) hear(now time.Time, data []byte) outcome {
 	case bmp.BMP_MSG_PEER_DOWN_NOTIFICATION: // its routes are not withdrawn one by one
 		s.tell(now, peer, whyDown(body))
 		s.announced.dropPeer(s, keyOf(peer))
+		s.ways.peerDown(now, keyOf(peer))
 		delete(s.peerings, keyOf(peer))
 		return s.hintAt(now, peer.PeerAddress)
 	}
 	return s.update(now, peer, body)
 }
 
-// update notes an UPDATE's routes for syncs, and hints at their prefixes. One that is malformed may still give some.
+// update notes an UPDATE's routes for syncs and planners, and hints at the prefixes that no planner will hear of. One that is malformed may still give some.
 func (s *session) update(now time.Time, header bmp.BMPPeerHeader, body []byte) outcome {
 	who := speaker{s.router, keyOf(header), ribOf(header, family{}).outward}
 	floods, peering := s.queue.floods(now, who), s.peering(who.peer)
 	var subjects []subject
+	told := false
 	all, whole := routesIn(body)
 	if !whole {
 		s.announced.update(now, source{s, who.peer, ribOf(header, unicast4)}, nil, asn.Ends{}, false)
@@ -158,12 +163,11 @@ func (s *session) update(now time.Time, header bmp.BMPPeerHeader, body []byte) o
 		s.arrives(now, peering, table, r, readings)
 		s.announced.update(now, source{s, who.peer, table}, readings, peering.ends(header, r), r.withdrawn)
 		whole = whole && len(readings) > 0
-		for _, reading := range readings {
-			for _, p := range reading.paths {
-				// A prefix that ends in a zero byte passes for an id and the default route, which would hint at everything.
-				if !floods && (len(readings) == 1 || p.prefix.Bits() > 0) && !p.prefix.Addr().Is4In6() {
-					subjects = append(subjects, subject{prefix: p.prefix})
-				}
+		untold, heard := s.ways.update(now, header, peering, r, readings)
+		told = told || heard
+		for _, prefix := range untold {
+			if !floods {
+				subjects = append(subjects, subject{prefix: prefix})
 			}
 		}
 	}
@@ -173,7 +177,7 @@ func (s *session) update(now time.Time, header bmp.BMPPeerHeader, body []byte) o
 	switch s.queue.add(now, who, subjects); {
 	case !whole:
 		return malformed
-	case len(subjects) == 0:
+	case len(subjects) == 0 && !told:
 		return ignored
 	}
 	return used
@@ -187,13 +191,15 @@ func (s *session) peerUp(now time.Time, header bmp.BMPPeerHeader, body cryptobyt
 		return malformed
 	}
 	peer, own := keyOf(header), netip.AddrFrom16(raw)
-	s.peering(peer).agree(readOffer(&body), readOffer(&body), peer.kind == bmp.BMP_PEER_TYPE_LOCAL_RIB)
+	ours := readOffer(&body)
+	s.peering(peer).agree(ours, readOffer(&body), peer.kind == bmp.BMP_PEER_TYPE_LOCAL_RIB)
 	if peer.address.Is4() {
 		own = netip.AddrFrom4([4]byte(raw[12:]))
 	}
 	if own.IsGlobalUnicast() && len(s.ownEnds) < mostPeers {
 		s.ownEnds[peer] = own
 	}
+	s.ways.peerUp(peer, ours, own)
 	if now.Sub(s.began) > rollCall {
 		s.tell(now, header, "is up")
 	}

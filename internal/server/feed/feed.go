@@ -1,6 +1,6 @@
 // Package feed turns what routers say of themselves, by BMP and syslog, into hints.
 //
-// It also passes on their news of links and sessions, to be shown with events. No answer rests on either, so anything may be dropped.
+// It keeps their routes for the planners to fetch what changes, and passes on their news of links and sessions, to be shown with events. No answer rests on either, so anything may be dropped.
 package feed
 
 import (
@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route/bestpath"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -90,6 +91,7 @@ type Feeds struct {
 	complaints  rate.Sometimes
 	record      record
 	announced   announced
+	routes      *bestpath.Feeds
 }
 
 // inlet is a feed's listener, which is nil if it is off.
@@ -102,7 +104,7 @@ type inlet struct {
 // Open listens. Nothing is read until Run, and Run or Close must follow.
 func Open(cfg Config, cluster Cluster, log *slog.Logger) (_ *Feeds, err error) {
 	f := &Feeds{cluster: cluster, log: log, metrics: newMetrics(), complaints: rate.Sometimes{Interval: time.Minute}}
-	f.queue = newQueue(f.metrics.hint)
+	f.queue, f.routes = newQueue(f.metrics.hint), bestpath.New(bestpath.ID(time.Now().UnixNano()))
 	f.inventory.Store(&inventory{})
 	if f.bmp, err = cfg.BMP.open("bmp"); err == nil {
 		f.syslog, err = cfg.Syslog.open("syslog")
@@ -147,8 +149,8 @@ func (f *Feeds) Run(ctx context.Context) {
 	if f.syslog.listener != nil {
 		workers.Go(func() { f.accept(ctx, f.syslog, f.readSyslog) })
 		workers.Go(f.readDatagrams)
-		workers.Go(func() { f.followInventory(ctx) })
 	}
+	workers.Go(func() { f.followInventory(ctx) })
 	workers.Go(func() { every(ctx, recordEvery, func() { f.record.send(ctx, f.cluster) }) })
 	every(ctx, sendEvery, func() { f.send(ctx) })
 	f.Close()

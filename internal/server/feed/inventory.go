@@ -22,6 +22,7 @@ type inventory struct {
 type router struct {
 	ports map[string][]port
 	addr  route.Addr
+	all   []route.Addr
 }
 
 type port struct {
@@ -38,10 +39,10 @@ func newInventory(interfaces iter.Seq[*api.Interface]) *inventory {
 			continue
 		}
 		if inv.byName[name] == nil {
-			inv.byName[name] = &router{map[string][]port{}, addr}
+			inv.byName[name] = &router{ports: map[string][]port{}, addr: addr}
 		}
 		r, p := inv.byName[name], port{ports.ParseName(in.GetName()), addr}
-		if addr.Compare(r.addr) < 0 {
+		if r.all = append(r.all, addr); addr.Compare(r.addr) < 0 {
 			r.addr = addr
 		}
 		if inv.byAddress[addr] = r; p.Number != "" {

@@ -14,16 +14,21 @@ import (
 type offer struct {
 	addPath   map[family]bgp.BGPAddPathMode
 	fourBytes bool
+	// as and id are the sender's.
+	as uint32
+	id [4]byte
 }
 
 // readOffer takes an OPEN off the front of data.
 func readOffer(data *cryptobyte.String) offer {
-	const fixed, extended = 10, 255
+	const extended = 255
+	var as uint16
 	o := offer{addPath: map[family]bgp.BGPAddPathMode{}}
 	parameters, ok := readBGP(data, bgp.BGP_MSG_OPEN)
-	if !ok || !parameters.Skip(fixed) {
+	if !ok || !parameters.Skip(1) || !parameters.ReadUint16(&as) || !parameters.Skip(2) || !parameters.CopyBytes(o.id[:]) || !parameters.Skip(1) {
 		return o
 	}
+	o.as = uint32(as)
 	readValue := parameters.ReadUint8LengthPrefixed
 	if len(parameters) > 0 && parameters[0] == extended && parameters.Skip(3) { // RFC 9072
 		readValue = parameters.ReadUint16LengthPrefixed
@@ -33,7 +38,10 @@ func readOffer(data *cryptobyte.String) offer {
 	var capabilities, value cryptobyte.String
 	for parameters.ReadUint8(&kind) && readValue(&capabilities) {
 		for kind == bgp.BGP_OPT_CAPABILITY && capabilities.ReadUint8(&code) && capabilities.ReadUint8LengthPrefixed(&value) {
-			o.fourBytes = o.fourBytes || code == uint8(bgp.BGP_CAP_FOUR_OCTET_AS_NUMBER)
+			if code == uint8(bgp.BGP_CAP_FOUR_OCTET_AS_NUMBER) {
+				o.fourBytes = true
+				value.ReadUint32(&o.as)
+			}
 			for code == uint8(bgp.BGP_CAP_ADD_PATH) && value.ReadUint16(&f.afi) && value.ReadUint8(&f.safi) && value.ReadUint8(&mode) {
 				o.addPath[f] |= bgp.BGPAddPathMode(mode)
 			}
