@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ type evalCmd struct {
 	Strategy strategyFlag   `default:"changewatch" help:"changewatch, zones, dtrack or sweep."`
 	Only     []string       `placeholder:"ID" help:"Keep only these events, and cut out the idle time."`
 	Duration time.Duration  `placeholder:"TIME" help:"End after this long, if that is sooner."`
+	Feeds    scenario.Feeds `enum:",none,own,home" default:"" placeholder:"WHICH" help:"Replace the scenario's BGP feeds: none, own or home."`
 	Shards   int            `default:"16" help:"How many shards share the vantage points."`
 	HopCap   int            `placeholder:"N" help:"Replace the cap on probes a second at one hop."`
 	score.Output
@@ -171,6 +173,7 @@ func (c *evalCmd) shorten(s scenario.Scenario) (_ scenario.Scenario, err error) 
 			return s, err
 		}
 	}
+	s.Network.Feeds = cmp.Or(c.Feeds, s.Network.Feeds)
 	if c.Duration > 0 {
 		s.Duration = min(s.Duration, c.Duration)
 		s.Events = slices.DeleteFunc(slices.Clone(s.Events), func(e scenario.Event) bool { return e.At >= s.Duration })

@@ -18,6 +18,7 @@ var layers = map[string]string{
 	"scene":    "term spend evidence position",
 	"report":   "term spend scene",
 	"search":   "term spend evidence scene report",
+	"bgp":      "term spend evidence scene report",
 	"routine":  "term spend evidence scene report",
 	"site":     "term spend evidence scene report",
 	"undo":     "term spend evidence scene report site",

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/bgp"
 	"changewatch.dev/changewatch/internal/plan/evidence"
 	"changewatch.dev/changewatch/internal/plan/report"
 	"changewatch.dev/changewatch/internal/plan/routine"
@@ -69,6 +70,7 @@ type Planner struct {
 	undo     *undo.Judge
 	triage   *triage.Triage
 	routine  *routine.Routine
+	bgp      *bgp.Listener
 
 	dossiers map[*scene.Footprint]*dossier
 	// recalled says that what earlier leaders left has been taken up.
@@ -100,6 +102,7 @@ func New(cfg Config, state *shard.State, now route.Time) *Planner {
 	p.triage = triage.New(t, p.spend, p.evidence, p.scene, p.books, p.sites, p.undo, rng)
 	p.search = search.New(t, p.spend, p.evidence, p.scene, p.books, rng, lots, search.Links{Refer: p.sites.Refer, Watched: p.triage.Watched})
 	p.routine = routine.New(t, p.spend, p.evidence, p.scene, p.books, p.triage, rng)
+	p.bgp = bgp.New(t, p.spend, p.evidence, p.scene, p.books, rng, p.sites.Refer)
 	for _, vp := range state.VPs() {
 		p.vantageOf(vp).Resume()
 	}
@@ -189,6 +192,7 @@ func (p *Planner) Decide(now route.Time) shard.Decisions {
 	p.term.BeginSlice()
 	p.scene.CountLostTime(now)
 	p.triage.Run(now)
+	p.bgp.Review(now)
 	p.pursue(now)
 	p.undo.SpotCheck(now)
 	if now.Sub(p.tidied) >= 10*time.Second {

@@ -30,6 +30,9 @@ func (p *Planner) Why(vp *shard.VantagePoint, d routeset.Dest) (out Explanation)
 	if v.IsBusy(d) {
 		say("A probe of this path is under way.")
 	}
+	for _, text := range p.bgp.Why(v, d) {
+		say("%s.", text)
+	}
 	concerned := false
 	for _, a := range p.books.AccountsAt(v) {
 		state := a.Report().Ledger().Account(vp).State(d)
@@ -39,6 +42,9 @@ func (p *Planner) Why(vp *shard.VantagePoint, d routeset.Dest) (out Explanation)
 		grounds := p.dossierOf(a).search.Candidacy(vp.LastResult, a, d)
 		if state != ledger.None {
 			concerned, grounds = true, append(grounds, p.sites.HoldingFor(a).Grounds(d, state)...)
+		}
+		if a.Vouches(d) && state == ledger.InferredChanged {
+			grounds = append(grounds, "BGP is the evidence: its router says that it has moved, and probes of other paths that the router named have borne that out")
 		}
 		if state == ledger.Changed {
 			grounds = append(grounds, "a probe of this very path showed that it moved")

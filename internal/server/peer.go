@@ -56,6 +56,7 @@ func (s *Server) peerRoutes() {
 	takeOffer.Handle(s.mux, most, s.takeOfferHere)
 	awaitEdit.Handle(s.mux, most, s.awaitEditHere)
 	askAnnounced.Handle(s.mux, most, s.announcedHere)
+	askRouters.Handle(s.mux, most, s.routersHere)
 	askRivals.Handle(s.mux, most, s.rivalsHere)
 	askSurvey.Handle(s.mux, most, s.surveyHere)
 	relaySync.Handle(s.mux, maxSyncRequest, s.sync)

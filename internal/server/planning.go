@@ -56,6 +56,7 @@ func (o *office) plan() {
 	life, end := context.WithCancel(o.term.ctx)
 	defer end()
 	var seat <-chan struct{}
+	routers := o.newCanvass()
 	for {
 		if seat == nil && o.lead.Due(r.now()) {
 			seat = queueFor(life, o.server.deciders)
@@ -68,6 +69,8 @@ func (o *office) plan() {
 			o.decide()
 		case a := <-answers:
 			_ = o.planning(func() { o.lead.Hear(r.now(), a.sent, a.news) })
+		case a := <-routers.answers:
+			routers.hear(a)
 		case task := <-o.tasks:
 			o.perform(task)
 		case <-o.stored:
@@ -76,6 +79,7 @@ func (o *office) plan() {
 		_ = o.planning(func() { o.lead.Plan(r.now()) }) // if the term is over, so is the loop
 		o.planned.raise()
 		o.report(answers)
+		routers.ask(life)
 	}
 }
 

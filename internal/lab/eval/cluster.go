@@ -77,6 +77,7 @@ func (m *member) step(r *Run, begun, committed lead.Now) error {
 	if stalled {
 		round, m.report = m.leader.Open(begun, calls), nil
 	} else {
+		r.feeds.fetch(m.leader, begun)
 		round, m.report = m.leader.Begin(begun, calls), m.leader.Report(begun)
 	}
 	if m.report != nil {

@@ -27,6 +27,9 @@ type Account struct {
 	// inherited are the paths that an earlier leader inferred to have moved, and that no part has taken over.
 	inherited roaring.Bitmap
 	orphans   orphans
+	// vouched are the paths that their routers say have moved, and contested those that only the sites say have.
+	// They put the others down to another event.
+	vouched, contested, others roaring.Bitmap
 	// unjudged cross a site whose samples do not speak for them: they came there later, were believed elsewhere, or show nothing beyond it.
 	// Nothing says that they stayed.
 	unjudged roaring.Bitmap
@@ -101,6 +104,9 @@ func (a *Account) claim(d routeset.Dest, by int) {
 
 // Prove reports a path that a probe has shown to have moved.
 func (a *Account) Prove(d routeset.Dest) {
+	if a.others.Contains(uint32(d)) && !a.IsTraced(d) {
+		return
+	}
 	a.shown.Add(uint32(d))
 	if a.proofs = append(a.proofs, d); a.reported.CheckedAdd(uint32(d)) {
 		a.claim(d, 1)
@@ -138,6 +144,7 @@ func (a *Account) absorb(from *Account) {
 	a.shown.Or(&from.shown)
 	a.unjudged.Or(&from.unjudged)
 	a.inherited.Or(&from.inherited)
+	a.vouched.Or(&from.vouched)
 	a.orphans.waiting.Or(&from.orphans.waiting)
 	a.orphans.mute.Or(&from.orphans.mute)
 	a.latecomers, a.searched = append(a.latecomers, from.latecomers...), min(a.searched, from.searched)

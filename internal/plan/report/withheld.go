@@ -39,6 +39,7 @@ func (e *Report) Establish(now route.Time) {
 func (a *Account) withhold(moved *roaring.Bitmap, held *ledger.Account) {
 	if a.withheld.Clear(); !a.e.established {
 		a.withheld = *roaring.AndNot(moved, held.Paths(ledger.InferredChanged))
+		a.withheld.AndNot(&a.vouched)
 	}
 }
 

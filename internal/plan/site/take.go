@@ -14,7 +14,8 @@ import (
 func (q *Inquiry) Concerns(c *scene.Change) bool {
 	p := q.e.p
 	return c.Key.At >= q.Seen.Add(-term.EarlySign) && c.Old.Crosses(q.Cell.Hop) &&
-		q.Cell.Admits(c.V.Name, p.Table.Addr(c.Dest), p.Atlas.Class(c.Dest).Origin) && q.Cell.Left(c.Old, c.New) && !q.e.CutBefore(c) && !q.e.MendedBy(c)
+		q.Cell.Admits(c.V.Name, p.Table.Addr(c.Dest), p.Atlas.Class(c.Dest).Origin) && q.Cell.Left(c.Old, c.New) && !q.e.CutBefore(c) && !q.e.MendedBy(c) &&
+		!q.e.IsAnothers(c.Path)
 }
 
 // Expects reports whether a change that concerns the site can be taken for its own without more ado.

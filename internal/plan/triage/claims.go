@@ -65,7 +65,7 @@ func (p *Triage) claim(e *scene.Footprint, c *looseChange) int {
 	switch {
 	case p.cutsAlike(e, c):
 		return 2
-	case p.books.ReportOf(e).CutBefore(c.Change), e.BypassedBy(c.Change), e.MendedBy(c.Change):
+	case p.books.ReportOf(e).CutBefore(c.Change), e.BypassedBy(c.Change), e.MendedBy(c.Change), p.books.ReportOf(e).IsAnothers(c.Path):
 	case keyed && k.Sure && !k.Mark.Joined:
 		return 4
 	case !c.Confirmed && c.MayBeFork(c.Zones[0]) && !k.Mark.IsBorder():

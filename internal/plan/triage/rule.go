@@ -104,7 +104,7 @@ func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 		return
 	}
 	c.Marks = c.MarksIn(c.Zones)
-	drawn := p.drawnBy(c)
+	drawn, voucher := p.drawnBy(c), p.books.Voucher(v, c.Dest)
 	for _, z := range c.Zones {
 		for _, hop := range append(z.Left(), z.Branch) {
 			for q := range p.sites.InquiriesAt(hop) {
@@ -113,6 +113,9 @@ func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 				}
 			}
 		}
+	}
+	if voucher != nil && !voucher.IsTraced(c.Dest) && c.New.Stop.Broken() == voucher.Report().Cuts() {
+		p.sites.SetOf(voucher.Report().Footprint).Adopt(now, c.Change)
 	}
 	if healed != nil && !c.Taken {
 		p.books.ReportOf(healed).Take(c.Change)

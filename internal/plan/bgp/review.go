@@ -1,0 +1,212 @@
+package bgp
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/watch"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/bestpath"
+)
+
+const (
+	reviewEvery = 500 * time.Millisecond
+	// settle is how long a word must stand before anything is done about it.
+	settle = time.Second / 2
+	// samples of a happening that is no event's are traced at a time.
+	samples = 12
+	// It takes outweigh paths that have moved to make up for one that has stayed. With mostStays, only those are asked again.
+	outweigh, mostStays = 8, 4
+)
+
+// happening is the words that have one root.
+type happening struct {
+	root  *root
+	words int
+	// awaited counts those whose probes are under way.
+	awaited int
+	// takers counts the traced paths that each event has taken.
+	takers []taker
+	traced int
+	event  *scene.Footprint
+	// keyed says that the event is known by a mark of its words.
+	keyed   bool
+	origins map[atlas.Origin]int
+	strata  []*stratum
+}
+
+// stratum is those that one router has said of one vantage point's paths in one burst. Nothing is inferred of them but
+// from their own samples, so a feed that is wrong, or tied to the wrong vantage point, costs only those samples.
+type stratum struct {
+	of    *happening
+	tie   *tie
+	began route.Time
+	words []*word
+	// These count the credible words by what their own probes have shown. Other work's traces are no fair sample.
+	moved, stayed, awaited int
+}
+
+func (s *stratum) add(now route.Time, w *word) {
+	switch s.words = append(s.words, w); {
+	case !w.credible:
+	case w.found == moved:
+		if w.tries > 0 {
+			s.moved++
+		}
+	case w.found == stayed:
+		s.stayed++
+	case now < w.due:
+		s.awaited, s.of.awaited = s.awaited+1, s.of.awaited+1
+	}
+}
+
+// needed returns how many samples must have moved before the rest are inferred to have.
+func (s *stratum) needed() int {
+	const most = 24
+	return max(min(1+int(math.Sqrt(float64(len(s.words)))/4), most), outweigh*s.stayed)
+}
+
+// Review has the paths reported that traces vouch for, and picks the next to trace.
+func (p *Listener) Review(now route.Time) {
+	if len(p.words) == 0 || now.Sub(p.reviewed) < max(reviewEvery, time.Duration(len(p.words))*10*time.Microsecond) {
+		return
+	}
+	while := min(now.Sub(p.reviewed), time.Second)
+	p.reviewed = now
+	p.words = slices.DeleteFunc(p.words, func(w *word) bool {
+		if now.Sub(w.at) > bestpath.Life {
+			p.forget(w)
+		}
+		if w.earlier != nil && w.earlier.void {
+			w.earlier = nil
+		}
+		return w.void
+	})
+	if p.regroup {
+		p.regroup = false
+		p.findRoots()
+	}
+	for _, k := range p.desks {
+		k.clear()
+	}
+	all := p.sort(now)
+	p.calm = len(all) == 0
+	p.findOwners(all)
+	for _, h := range all {
+		for _, s := range h.strata {
+			p.judge(now, s)
+			p.Pause()
+		}
+	}
+	p.contest(now, all, while)
+	p.Worked(uint64(len(p.words) / 2))
+}
+
+// sort returns the happenings. The words that have none are left to be traced.
+func (p *Listener) sort(now route.Time) (all []*happening) {
+	type place struct {
+		root *root
+		tie  *tie
+	}
+	var s *stratum
+	strata := map[place]*stratum{}
+	for _, w := range p.words {
+		if now.Sub(w.at) < settle {
+			continue
+		}
+		formers := p.readTraces(w)
+		if w.kind.root == nil {
+			p.leave(now, w)
+			continue
+		}
+		if at := (place{w.kind.root, w.tie}); s == nil || s.tie != at.tie || s.of.root != at.root || w.first.Sub(s.began) > exploring {
+			if s = strata[at]; s == nil || w.first.Sub(s.began) > exploring {
+				i := slices.IndexFunc(all, func(h *happening) bool { return h.root == at.root })
+				if i < 0 {
+					i, all = len(all), append(all, &happening{root: at.root, origins: map[atlas.Origin]int{}})
+				}
+				s = &stratum{of: all[i], tie: w.tie, began: w.first}
+				strata[at], all[i].strata = s, append(all[i].strata, s)
+			}
+		}
+		s.add(now, w)
+		s.of.words++
+		s.of.origins[p.Atlas.Class(w.dest).Origin]++
+		if w.found == moved && w.credible && !w.checked {
+			s.of.traced++
+		}
+		for i := 0; w.credible && w.found == moved && i < len(formers); i++ {
+			s.of.countTaker(formers[i].By)
+		}
+	}
+	return all
+}
+
+// readTraces notes if other work's trace has shown a word to be true. It returns the moves of its path that events have taken.
+func (p *Listener) readTraces(w *word) []scene.Former {
+	v := w.tie.v
+	formers := v.Formers(w.dest)
+	if n := len(formers); (w.found != moved || w.checked) && n > 0 && formers[n-1].Left != w.read {
+		var buf [route.MaxHops + 1]route.Addr
+		w.read = formers[n-1].Left
+		if r, _ := v.Routes.Route(w.dest, buf[:0]); p.arrived(w, r) {
+			w.found, w.checked = moved, false
+		}
+	}
+	return formers
+}
+
+// judge has a stratum's paths reported if its probes bear the router out, and picks some more.
+func (p *Listener) judge(now route.Time, s *stratum) {
+	h, v := s.of, s.tie.v
+	s.forgetEarlyStays()
+	if h.event != nil {
+		a, borne := p.books.ReportOf(h.event).Account(v), s.moved >= s.needed()
+		for _, w := range s.words {
+			if w.credible && (w.found == moved || w.found == untraced && borne) {
+				w.vouchIn(a)
+			} else if !borne && s.stayed >= mostStays {
+				w.vouchIn(nil)
+			}
+		}
+	}
+	// As many again are asked afterwards, to find the few whose packets do not follow BGP.
+	k := p.deskOf(v)
+	queue, wanted, again := &k.checks, 2*s.needed()-s.moved-s.awaited, mostStays
+	if s.stayed >= mostStays {
+		wanted = 0
+	} else if h.event == nil {
+		queue, wanted = &k.samples, max((samples-h.awaited+len(h.strata)-1)/len(h.strata), 1-s.moved-s.awaited)
+	}
+	from, stride := p.rng.IntN(len(s.words)), watch.Stride(len(s.words))
+	for i := range s.words {
+		switch w := s.words[(from+i*stride)%len(s.words)]; {
+		case w.found == stayed && w.credible:
+			if again > 0 && w.mayTrace(now) {
+				k.checks, again = append(k.checks, w), again-1
+			}
+		case wanted > 0 && w.credible && w.found == untraced && w.mayTrace(now):
+			*queue, wanted = append(*queue, w), wanted-1
+		default:
+			p.leave(now, w)
+		}
+	}
+}
+
+// forgetEarlyStays lets go of the stays from before one that has moved after all. A router speaks before the others forward the new way.
+func (s *stratum) forgetEarlyStays() {
+	var until route.Time
+	for i := 0; s.stayed > 0 && i < len(s.words); i++ {
+		if w := s.words[i]; w.found == moved {
+			until = max(until, w.stayedAt)
+		}
+	}
+	for i := 0; until != 0 && i < len(s.words); i++ {
+		if w := s.words[i]; w.found == stayed && w.credible && w.stayedAt <= until.Add(settle) {
+			w.found, w.stayedAt, s.stayed = untraced, 0, s.stayed-1
+		}
+	}
+}
