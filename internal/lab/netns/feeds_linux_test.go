@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -93,4 +94,28 @@ func TestHintsFromFRR(t *testing.T) {
 	o.await(metrics, `feed_messages_total\{feed="syslog",outcome="used"\}`)
 	o.await("changewatch paths --through 198.18.1.2 --count", "^3000\n")
 	t.Logf("all five were known to have left the failed link after %.1f s", time.Since(began).Seconds())
+}
+
+func TestFRRsUpdatesAreTheEvidenceForUnprobedPaths(t *testing.T) {
+	o := newOffice(t, frr+"bgpd", "logger")
+	o.serve("--budget 3000 --bmp-listen 198.18.0.2:11019 --bmp-sources 198.18.0.1")
+	o.announce("usual", 1, "198.19.0.0/16")
+	o.announce("other", 2, "198.19.0.0/22")
+	o.startFRR()
+	o.await("traceroute -n -w 0.2 -m 3 198.19.1.1", "2  198.18.2.2")
+	o.await("traceroute -n -w 0.2 -m 3 198.19.4.1", "3  198.19.4.1")
+	o.probe("vp", "", "for i in $(seq 6); do seq -f 198.19.$i.%g 250; done")
+	o.await("changewatch paths --through 198.18.2.2 --count", "^750\n")
+	o.await("changewatch paths --through 198.18.1.2 --count", "^750\n")
+	o.on("host", "changewatch vantage-points set vp --budget 20 --label router=198.18.0.1")
+	// The orders that were given under the old budget must run out.
+	time.Sleep(8 * time.Second)
+
+	o.announce("other", 2)
+	const why = "for i in 11 77 133 199 244; do changewatch why vp 198.19.2.$i; done"
+	o.await(why, `router said by BGP that its route had gone from AS 64502 by 198.18.2.2 to none`)
+	o.await(why, "BGP is the evidence")
+	if stayed := o.on("host", "changewatch why vp 198.19.5.77"); strings.Contains(stayed, "BGP") {
+		t.Errorf("of a path that no update named:\n%s", stayed)
+	}
 }

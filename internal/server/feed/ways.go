@@ -116,6 +116,9 @@ func (w *ways) update(now time.Time, h bmp.BMPPeerHeader, p *peering, r routes, 
 	if t == nil {
 		return prefixes, false
 	}
+	if len(way.Path) > 0 && way.Path[0] == w.as { // FRR 8 writes a route as it would pass it on
+		way.Path = way.Path[1:]
+	}
 	untold = t.Update(now, prefixes, way)
 	return untold, len(untold) < len(prefixes)
 }

@@ -39,6 +39,7 @@ func TestPlannersHearOfChangesAndTheRestBecomeHints(t *testing.T) {
 		hints        string
 	}{
 		"a Loc-RIB":                  {[]string{first(local)}, []string{second(local)}, []string{change}, ""},
+		"with the router's own AS":   {[]string{first(local)}, []string{announceVia(local, prefix, "192.0.2.3", 64496, 2, 9)}, []string{change}, ""},
 		"a new prefix":               {nil, []string{second(local)}, nil, prefix},
 		"a Loc-RIB that starts anew": {[]string{first(local)}, []string{down(local), second(local)}, nil, prefix},
 		"a neighbour after policy":   {[]string{first(accepted)}, []string{second(accepted)}, []string{change}, ""},
