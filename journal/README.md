@@ -26,6 +26,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Whether a fault is at a place](places.md)
 - [Predicting a moved path's new route](predicted-routes.md)
 - [Hints from the routers](router-feeds.md)
+- [BGP as a source of the search](bgp-as-a-source.md)
 - [Holding probes to the cap](hop-cap.md)
 - [Discovering routes from nothing](discovery.md). Partly replaced by [measuring every hop](bugs/k025-discovery-carries-hops.md).
 - [Discovering a path for a few probes](sketches.md)

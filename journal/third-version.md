@@ -49,6 +49,7 @@ Release 0.4.0 passes over each of these, and none is in a log.
 | `Resumed` and `Began` in a server's account of itself | `status` does not say from when the cluster resumed |
 | `Shape` in an order, and `Packets` in a prober's account of itself | A prober of 0.4.0 sends its own packets. `status` says so, and `trace` refuses |
 | `Zones` in a bulletin, and `Like` in a sighting | Each shard searches by its own zones alone, and a slight cell is no site |
+| The call `Routers` | Its routers' updates are [only hints](bgp-as-a-source.md) |
 | `Listed` in a sighting | One path alone makes no event |
 | `Homeless` in the pool's news | The next failure undoes the way back from a settled one |
 | `Withheld` in a prober's call, and a trail's `Last` | As before |
