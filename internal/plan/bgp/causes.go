@@ -26,7 +26,8 @@ type kind struct {
 	words int
 	// root best explains them, if any does.
 	root *root
-	// events are those that have surely moved them, as of the last review.
+	// of is their happening as of the last review, if any, and events are those that have surely moved them.
+	of     *happening
 	events []*scene.Footprint
 }
 
@@ -88,12 +89,14 @@ type root struct {
 	paths, left int
 	// share is that of its traffic which has moved.
 	share float64
+	of    *happening
 }
 
 // findRoots covers the words with the fewest marks. The one with most paths × their share of its traffic goes first,
 // so that a busy link which merely lies on the way to two happenings does not pass for the cause of both.
 func (p *Listener) findRoots() {
 	maps.DeleteFunc(p.kinds, func(_ string, k *kind) bool { return k.words == 0 })
+	p.roots = nil
 	open := map[cause.Mark]*root{}
 	for _, k := range p.kinds {
 		k.root = nil
@@ -122,6 +125,7 @@ func (p *Listener) findRoots() {
 		}
 		// A path that has lost two links may have lost the less forsaken one by the way. Only a root in its own right can claim it so.
 		best.share = p.share(best.Mark, best.paths)
+		p.roots = append(p.roots, best)
 		claims := 2*best.left >= best.paths
 		for _, k := range best.kinds {
 			for i := 0; k.root == nil && i < len(k.marks); i++ {

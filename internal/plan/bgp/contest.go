@@ -1,6 +1,7 @@
 package bgp
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/bestpath"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
@@ -20,8 +22,6 @@ import (
 const (
 	// disputeShare of the budget is for those probes, and the last verdictsKept of them decide.
 	disputeShare, verdictsKept = 0.15, 12
-	// A link that has lost so great a share of its paths has lost them all, but for stale imports and lost updates.
-	forsaken = 0.9
 	// verdictWait is how long a site may take over one.
 	verdictWait = 4 * time.Second
 )
@@ -51,95 +51,76 @@ func (d *dispute) sitesWin() bool {
 
 // naming is the paths that routers have named at one vantage point.
 type naming struct {
-	all roaring.Bitmap
-	// ownerless are those of happenings that are no event yet, and that are no ripple of one.
-	ownerless roaring.Bitmap
-	// by holds those of each event.
-	by map[*scene.Footprint]*roaring.Bitmap
+	// all are all of them, believed those whose words are credible and have not been disproved, and owned those of any event.
+	all, believed, owned roaring.Bitmap
+	by                   map[*scene.Footprint]*roaring.Bitmap
 }
 
-func (n *naming) of(e *scene.Footprint) *roaring.Bitmap {
+func (n *naming) add(e *scene.Footprint, d routeset.Dest) {
 	if n.by == nil {
 		n.by = map[*scene.Footprint]*roaring.Bitmap{}
 	}
 	if n.by[e] == nil {
 		n.by[e] = roaring.New()
 	}
-	return n.by[e]
+	n.by[e].Add(uint32(d))
+	n.owned.Add(uint32(d))
 }
 
-// name sorts the words by vantage point and event. One that has the roots of two events is of both.
-func (p *Listener) name(all []*happening) []naming {
+// name sorts the words by vantage point and event.
+func (p *Listener) name() []naming {
 	namings := make([]naming, len(p.scene.Vantages()))
-	for _, k := range p.kinds {
-		k.events = k.events[:0]
-		for _, h := range all {
-			if h.event != nil && (k.root == h.root || h.root.share >= forsaken && slices.Contains(k.marks, h.root.Mark)) {
-				k.events = append(k.events, h.event)
-			}
-		}
-	}
-	for _, h := range all {
-		if h.event != nil || !h.root.IsBorder() || slices.ContainsFunc(all, func(o *happening) bool { return o.keyed && h.ripplesFrom(o.event, all) }) {
-			continue
-		}
-		for _, s := range h.strata {
-			for _, w := range s.words {
-				if w.credible && w.found != stayed {
-					namings[w.tie.v.Index].ownerless.Add(uint32(w.dest))
-				}
-			}
-		}
-	}
 	for _, w := range p.words {
 		n := &namings[w.tie.v.Index]
-		n.all.Add(uint32(w.dest))
-		for i := 0; w.credible && i < len(w.kind.events); i++ {
-			n.of(w.kind.events[i]).Add(uint32(w.dest))
+		if n.all.Add(uint32(w.dest)); !w.credible || w.found == stayed {
+			continue
+		}
+		if n.believed.Add(uint32(w.dest)); w.of != nil && w.of.event != nil {
+			n.add(w.of.event, w.dest)
+		}
+		for _, e := range w.kind.events {
+			n.add(e, w.dest)
 		}
 	}
 	return namings
 }
 
 // contest holds each event's inferences against the routers' word.
-func (p *Listener) contest(now route.Time, all []*happening, while time.Duration) {
-	namings, earlier := p.name(all), p.disputes
+func (p *Listener) contest(now route.Time, while time.Duration) {
+	namings, earlier := p.name(), p.disputes
 	p.disputes = map[*report.Account]*dispute{}
 	for _, e := range p.scene.Live() {
-		if e.Background || now.Sub(e.Began) > term.Pursuit-term.Converging {
-			continue // the words will soon be forgotten, so it stays as it is
+		if e.Background {
+			continue
 		}
 		r := p.books.ReportOf(e)
 		told := p.told(r, namings)
-		keyed := told && slices.ContainsFunc(all, func(h *happening) bool { return h.keyed && h.event == e })
 		for _, a := range r.Accounts() {
+			// Its words will soon be forgotten, which must not pass for the routers' silence.
+			if now.Sub(e.Began) > bestpath.Life-term.Converging {
+				a.EndContest()
+				continue
+			}
 			n := &namings[a.Vantage().Index]
-			inferred, others, contested := roaring.New(), roaring.New(), roaring.New()
+			inferred, contested := roaring.New(), roaring.New()
 			for _, t := range a.Estimates() {
 				if told || len(n.by) > 0 && !t.Site.Empty() {
 					inferred.Or(&t.Moved)
 				}
 			}
 			inferred.AndNot(a.Shown())
-			for _, paths := range n.by {
-				others.Or(paths)
-			}
-			if keyed {
-				others.Or(&n.ownerless)
+			// An event that BGP does not show may have moved any path too. But another's move explains why it has left a hop that is still in use.
+			others := roaring.And(&n.owned, inferred)
+			if told {
+				others = roaring.AndNot(&n.believed, a.Shown())
 			}
 			if own := n.by[e]; own != nil {
 				others.AndNot(own)
 			}
-			if others.AndNot(a.Shown()); !told {
-				others.And(inferred)
-			}
 			if inferred.AndNot(&n.all); told && p.hasOwnFeed(a.Vantage()) && !inferred.IsEmpty() {
-				d := earlier[a]
-				if d == nil {
-					d = &dispute{}
-				}
-				if p.disputes[a] = d; !p.settle(now, d, a, inferred, while) {
-					contested.Or(inferred)
+				p.disputes[a] = cmp.Or(earlier[a], &dispute{})
+				if !p.settle(now, p.disputes[a], a, inferred, while) {
+					contested = inferred
 				}
 			}
 			a.Contest(contested, others)

@@ -38,6 +38,7 @@ type Listener struct {
 	// words are in the order in which they came.
 	words    []*word
 	kinds    map[string]*kind
+	roots    []*root
 	desks    map[*scene.Vantage]*desk
 	disputes map[*report.Account]*dispute
 	// reviewed is when they were last gone through, and regroup says that their causes may have changed since.

@@ -1,14 +1,33 @@
 package bgp
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-// An event must have taken leastTaken of a happening's traces in the shard to own it by those.
-const leastTaken = 3
+const (
+	// An event must have taken leastTaken of a happening's traces in the shard to own it by those.
+	leastTaken = 3
+	// A link that has lost so great a share of its paths has lost them all, but for stale imports and lost updates.
+	forsaken = 0.9
+	// A ripple has under one in ripplePart of its event's words. One that is younger than rippleWait may be the start of something larger.
+	ripplePart, rippleWait = 20, 3 * time.Second
+)
+
+// happening is the words that have one root, or those of an event's that have none of its roots.
+type happening struct {
+	event *scene.Footprint
+	// words counts them, traced those whose paths have been traced to a new route, and awaited those whose probes are under way.
+	words, traced, awaited int
+	takers                 []taker
+	strata                 int
+}
 
 // taker counts the traced paths of a happening that an event has taken.
 type taker struct {
@@ -16,50 +35,63 @@ type taker struct {
 	n int
 }
 
-func (h *happening) countTaker(e *scene.Footprint) {
-	if i := slices.IndexFunc(h.takers, func(t taker) bool { return t.e == e }); i >= 0 {
-		h.takers[i].n++
-	} else if !e.Over() {
-		h.takers = append(h.takers, taker{e, 1})
-	}
+// suitor is an event that may own happenings.
+type suitor struct {
+	e *scene.Footprint
+	// keys are the marks that explain most of its paths, for any origin.
+	keys []cause.Mark
+	// rest has its words that have no root of its own.
+	rest happening
 }
 
-// findOwners gives each happening the event that it is, if there is one yet. The events' keys decide where they can,
-// since they rest on all shards' traces, and so all shards agree.
-func (p *Listener) findOwners(all []*happening) {
-	if len(all) == 0 {
-		return
-	}
-	keys := map[*scene.Footprint][]cause.Mark{}
-	var keyed []*scene.Footprint
+// findOwners gives each word its happening, and each happening the event that it is, if there is one yet.
+// The events' keys decide where they can, since they rest on all shards' traces, and so all shards agree.
+func (p *Listener) findOwners(now route.Time) {
+	p.calm = len(p.roots) == 0
+	p.countTakers()
+	var suitors []*suitor
 	for _, e := range p.scene.Live() {
-		if keys[e] = mainKeys(e); len(keys[e]) > 0 {
-			keyed = append(keyed, e)
+		if keys := mainKeys(e); len(keys) > 0 || e.Wide() && e.BetweenASes() {
+			suitors = append(suitors, &suitor{e: e, keys: keys, rest: happening{event: e}})
 		}
 	}
-	for _, h := range all {
-		most := 0
-		for _, e := range keyed {
-			// Paths lose other links on the way to the one that has moved them.
-			fit := e.Size()
-			if slices.Contains(keys[e], h.root.Mark) {
-				fit <<= 32
-			} else if 5*h.countWith(keys[e]) < 4*h.words {
-				continue
-			}
-			if fit > most {
-				h.event, h.keyed, most = e, true, fit
-			}
-		}
+	slices.SortStableFunc(suitors, func(a, b *suitor) int { return cmp.Compare(b.e.Size(), a.e.Size()) })
+	for _, r := range p.roots {
+		r.of.event = cmp.Or(r.keyOf(suitors), r.mainTaker())
 	}
-	for _, h := range all {
-		if h.event == nil {
-			h.event = h.mainTaker(all, keys)
+	for _, k := range p.kinds {
+		p.place(k, suitors)
+	}
+	for _, w := range p.words {
+		w.of = w.kind.of
+	}
+	p.findRipples(now, suitors)
+}
+
+func (p *Listener) countTakers() {
+	for _, r := range p.roots {
+		r.of = &happening{}
+	}
+	for _, w := range p.words {
+		formers := p.readTraces(w)
+		if w.kind.root == nil {
+			continue
+		}
+		h := w.kind.root.of
+		if h.words++; !w.credible || w.found != moved || w.checked {
+			continue
+		}
+		h.traced++
+		for _, was := range formers {
+			if i := slices.IndexFunc(h.takers, func(t taker) bool { return t.e == was.By }); i >= 0 {
+				h.takers[i].n++
+			} else if !was.By.Over() {
+				h.takers = append(h.takers, taker{was.By, 1})
+			}
 		}
 	}
 }
 
-// mainKeys returns the marks that explain most of an event's paths, for any origin.
 func mainKeys(e *scene.Footprint) (marks []cause.Mark) {
 	for _, k := range e.Keys() {
 		with, all := 0, 0
@@ -76,37 +108,89 @@ func mainKeys(e *scene.Footprint) (marks []cause.Mark) {
 	return marks
 }
 
-// countWith returns how many of its words have any of some marks.
-func (h *happening) countWith(marks []cause.Mark) (words int) {
-	for _, k := range h.root.kinds {
-		if k.root == h.root && slices.ContainsFunc(k.marks, func(m cause.Mark) bool { return slices.Contains(marks, m) }) {
-			words += k.words
-		}
-	}
-	return words
+func (k *kind) hasAny(marks []cause.Mark) bool {
+	return slices.ContainsFunc(k.marks, func(m cause.Mark) bool { return slices.Contains(marks, m) })
 }
 
-// mainTaker returns the event that has taken most of the happening's traces, unless it may have moved those paths elsewhere as well.
-func (h *happening) mainTaker(all []*happening, keys map[*scene.Footprint][]cause.Mark) *scene.Footprint {
-	for _, t := range h.takers {
-		if t.n < leastTaken || 2*t.n <= h.traced || !t.e.BetweenASes() {
-			continue
+// keyOf returns the largest event that is known by the root, or else by another mark that nearly all its words have.
+func (r *root) keyOf(suitors []*suitor) *scene.Footprint {
+	if i := slices.IndexFunc(suitors, func(s *suitor) bool { return slices.Contains(s.keys, r.Mark) }); i >= 0 {
+		return suitors[i].e
+	}
+	for _, s := range suitors {
+		with := 0
+		for _, k := range r.kinds {
+			if k.root == r && k.hasAny(s.keys) {
+				with += k.words
+			}
 		}
-		// One with a root of its own can have another only as a ripple: where a route has grown longer, others choose again.
-		if len(keys[t.e]) == 0 || h.ripplesFrom(t.e, all) {
+		if 5*with > 4*r.of.words {
+			return s.e
+		}
+	}
+	return nil
+}
+
+// mainTaker returns the event that has taken most of the root's traces. One that is known by another border, or by a
+// lost link, has only moved the same paths elsewhere.
+func (r *root) mainTaker() *scene.Footprint {
+	for _, t := range r.of.takers {
+		if t.n >= leastTaken && 2*t.n > r.of.traced && t.e.BetweenASes() &&
+			!slices.ContainsFunc(mainKeys(t.e), func(m cause.Mark) bool { return m.IsBorder() || !m.Joined }) {
 			return t.e
 		}
 	}
 	return nil
 }
 
-// ripplesFrom reports whether most of the happening's paths lead to origins that an event's own root has moved.
-func (h *happening) ripplesFrom(e *scene.Footprint, all []*happening) bool {
-	shared := 0
-	for origin, n := range h.origins {
-		if slices.ContainsFunc(all, func(o *happening) bool { return o.keyed && o.event == e && o.origins[origin] > 0 }) {
-			shared += n
+// place gives a kind its happening. A link that has lost all its paths has moved those too that another root explains.
+func (p *Listener) place(k *kind, suitors []*suitor) {
+	if k.of, k.events = nil, k.events[:0]; k.root != nil {
+		k.of = k.root.of
+	} else if i := slices.IndexFunc(suitors, func(s *suitor) bool { return k.hasAny(s.keys) }); i >= 0 {
+		k.of = &suitors[i].rest
+	}
+	for _, r := range p.roots {
+		if r != k.root && r.of.event != nil && r.share >= forsaken && slices.Contains(k.marks, r.Mark) {
+			k.events = append(k.events, r.of.event)
 		}
 	}
-	return 5*shared >= 4*h.words
+}
+
+// findRipples gives an event the few other words for the destinations that it has moved from many vantage points.
+// Where one AS's route has grown longer or shorter, others choose again, and their paths need never have crossed its link.
+func (p *Listener) findRipples(now route.Time, suitors []*suitor) {
+	var strays []*word
+	movers, sizes := map[routeset.Dest][]taker{}, map[*scene.Footprint]int{}
+	for _, w := range p.words {
+		if (w.of == nil || w.of.event == nil) && now.Sub(w.at) >= rippleWait {
+			strays, movers[w.dest] = append(strays, w), nil
+		}
+	}
+	for _, r := range p.roots {
+		sizes[r.of.event] += r.of.words
+	}
+	for i := 0; len(strays) > 0 && i < len(p.words); i++ {
+		w := p.words[i]
+		if w.of == nil || w.of.event == nil {
+			continue
+		}
+		if all, wanted := movers[w.dest]; !wanted {
+			continue
+		} else if at := slices.IndexFunc(all, func(t taker) bool { return t.e == w.of.event }); at >= 0 {
+			all[at].n++
+		} else {
+			movers[w.dest] = append(all, taker{w.of.event, 1})
+		}
+	}
+	for _, w := range strays {
+		if len(movers[w.dest]) == 0 {
+			continue
+		}
+		most := slices.MaxFunc(movers[w.dest], func(a, b taker) int { return cmp.Compare(a.n, b.n) })
+		i := slices.IndexFunc(suitors, func(s *suitor) bool { return s.e == most.e })
+		if i >= 0 && 4*most.n >= len(p.scene.Vantages()) && (w.of == nil || ripplePart*w.of.words < sizes[most.e]) {
+			w.of = &suitors[i].rest
+		}
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/watch"
 	"changewatch.dev/changewatch/internal/route"
@@ -21,22 +20,6 @@ const (
 	// It takes outweigh paths that have moved to make up for one that has stayed. With mostStays, only those are asked again.
 	outweigh, mostStays = 8, 4
 )
-
-// happening is the words that have one root.
-type happening struct {
-	root  *root
-	words int
-	// awaited counts those whose probes are under way.
-	awaited int
-	// takers counts the traced paths that each event has taken.
-	takers []taker
-	traced int
-	event  *scene.Footprint
-	// keyed says that the event is known by a mark of its words.
-	keyed   bool
-	origins map[atlas.Origin]int
-	strata  []*stratum
-}
 
 // stratum is those that one router has said of one vantage point's paths in one burst. Nothing is inferred of them but
 // from their own samples, so a feed that is wrong, or tied to the wrong vantage point, costs only those samples.
@@ -92,55 +75,39 @@ func (p *Listener) Review(now route.Time) {
 	for _, k := range p.desks {
 		k.clear()
 	}
-	all := p.sort(now)
-	p.calm = len(all) == 0
-	p.findOwners(all)
-	for _, h := range all {
-		for _, s := range h.strata {
-			p.judge(now, s)
-			p.Pause()
-		}
+	p.findOwners(now)
+	for _, s := range p.stratify(now) {
+		p.judge(now, s)
+		p.Pause()
 	}
-	p.contest(now, all, while)
+	p.contest(now, while)
 	p.Worked(uint64(len(p.words) / 2))
 }
 
-// sort returns the happenings. The words that have none are left to be traced.
-func (p *Listener) sort(now route.Time) (all []*happening) {
+// stratify returns the strata. The words that are of no happening are left to be traced.
+func (p *Listener) stratify(now route.Time) (all []*stratum) {
 	type place struct {
-		root *root
-		tie  *tie
+		of  *happening
+		tie *tie
 	}
+	latest := map[place]*stratum{}
 	var s *stratum
-	strata := map[place]*stratum{}
 	for _, w := range p.words {
 		if now.Sub(w.at) < settle {
 			continue
 		}
-		formers := p.readTraces(w)
-		if w.kind.root == nil {
+		if w.of == nil {
 			p.leave(now, w)
 			continue
 		}
-		if at := (place{w.kind.root, w.tie}); s == nil || s.tie != at.tie || s.of.root != at.root || w.first.Sub(s.began) > exploring {
-			if s = strata[at]; s == nil || w.first.Sub(s.began) > exploring {
-				i := slices.IndexFunc(all, func(h *happening) bool { return h.root == at.root })
-				if i < 0 {
-					i, all = len(all), append(all, &happening{root: at.root, origins: map[atlas.Origin]int{}})
-				}
-				s = &stratum{of: all[i], tie: w.tie, began: w.first}
-				strata[at], all[i].strata = s, append(all[i].strata, s)
-			}
+		if s == nil || s.of != w.of || s.tie != w.tie {
+			s = latest[place{w.of, w.tie}]
+		}
+		if s == nil || w.first.Sub(s.began) > exploring {
+			s = &stratum{of: w.of, tie: w.tie, began: w.first}
+			latest[place{w.of, w.tie}], all, w.of.strata = s, append(all, s), w.of.strata+1
 		}
 		s.add(now, w)
-		s.of.words++
-		s.of.origins[p.Atlas.Class(w.dest).Origin]++
-		if w.found == moved && w.credible && !w.checked {
-			s.of.traced++
-		}
-		for i := 0; w.credible && w.found == moved && i < len(formers); i++ {
-			s.of.countTaker(formers[i].By)
-		}
 	}
 	return all
 }
@@ -179,7 +146,7 @@ func (p *Listener) judge(now route.Time, s *stratum) {
 	if s.stayed >= mostStays {
 		wanted = 0
 	} else if h.event == nil {
-		queue, wanted = &k.samples, max((samples-h.awaited+len(h.strata)-1)/len(h.strata), 1-s.moved-s.awaited)
+		queue, wanted = &k.samples, max((samples-h.awaited+h.strata-1)/h.strata, 1-s.moved-s.awaited)
 	}
 	from, stride := p.rng.IntN(len(s.words)), watch.Stride(len(s.words))
 	for i := range s.words {

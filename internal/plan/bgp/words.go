@@ -27,6 +27,8 @@ type word struct {
 	// earlier is the word that brought the path onto the first of them, if that is remembered.
 	earlier *word
 	kind    *kind
+	// of is its happening as of the last review, if it has any.
+	of *happening
 	// credible says that the path's stored route went the way that the router says it did.
 	// Packets need not follow BGP's best path, and then its changes may be none of theirs.
 	credible bool

@@ -39,7 +39,14 @@ func (a *Account) Contest(contested, others *roaring.Bitmap) {
 	}
 }
 
-// IsAnothers reports whether a path is one of the latter.
+// EndContest leaves all of those to their own probes.
+func (a *Account) EndContest() {
+	if !a.others.IsEmpty() {
+		a.Contest(roaring.Or(&a.contested, &a.others), roaring.New())
+	}
+}
+
+// IsAnothers reports whether a path has been put down to another event.
 func (e *Report) IsAnothers(o scene.Path) bool {
 	return o.V.Index < len(e.accounts) && e.accounts[o.V.Index].others.Contains(uint32(o.Dest))
 }

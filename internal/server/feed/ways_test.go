@@ -13,25 +13,26 @@ import (
 	"changewatch.dev/changewatch/internal/route/bestpath"
 )
 
-func announceVia(from bmp.BMPPeerHeader, prefix, next string, path ...uint32) string {
+const changing = "198.18.1.0/24"
+
+func announceVia(from bmp.BMPPeerHeader, next string, path ...uint32) string {
 	return monitor(from, bgp.NewBGPUpdateMessage(nil, []bgp.PathAttributeInterface{
 		bgp.NewPathAttributeAsPath([]bgp.AsPathParamInterface{
 			bgp.NewAs4PathParam(bgp.BGP_ASPATH_ATTR_TYPE_SEQ, path), bgp.NewAs4PathParam(bgp.BGP_ASPATH_ATTR_TYPE_SET, []uint32{77, 78}),
 		}),
 		must(bgp.NewPathAttributeNextHop(ip(next))),
-	}, nlri(prefix)))
+	}, nlri(changing)))
 }
 
 func TestPlannersHearOfChangesAndTheRestBecomeHints(t *testing.T) {
-	const prefix = "198.18.1.0/24"
 	local := *bmp.NewBMPPeerHeader(bmp.BMP_PEER_TYPE_LOCAL_RIB, 0, 0, ip("0.0.0.0"), 64496, ip("192.0.2.1"), 1)
 	accepted, vrf := peer, local
 	accepted.Flags, vrf.PeerDistinguisher = bmp.BMP_PEER_FLAG_POST_POLICY, 7
 	down := func(h bmp.BMPPeerHeader) string {
 		return string(must(bmp.NewBMPPeerDownNotification(h, bmp.BMP_PEER_DOWN_REASON_REMOTE_NO_NOTIFICATION, nil, nil).Serialize()))
 	}
-	first := func(h bmp.BMPPeerHeader) string { return announceVia(h, prefix, "192.0.2.2", 1, 9) }
-	second := func(h bmp.BMPPeerHeader) string { return announceVia(h, prefix, "192.0.2.3", 2, 2, 2, 9) }
+	first := func(h bmp.BMPPeerHeader) string { return announceVia(h, "192.0.2.2", 1, 9) }
+	second := func(h bmp.BMPPeerHeader) string { return announceVia(h, "192.0.2.3", 2, 2, 2, 9) }
 	const change = "192.0.2.2 [1 9] to 192.0.2.3 [2 9]"
 	for name, c := range map[string]struct {
 		table, later []string
@@ -39,14 +40,14 @@ func TestPlannersHearOfChangesAndTheRestBecomeHints(t *testing.T) {
 		hints        string
 	}{
 		"a Loc-RIB":                  {[]string{first(local)}, []string{second(local)}, []string{change}, ""},
-		"with the router's own AS":   {[]string{first(local)}, []string{announceVia(local, prefix, "192.0.2.3", 64496, 2, 9)}, []string{change}, ""},
-		"a new prefix":               {nil, []string{second(local)}, nil, prefix},
-		"a Loc-RIB that starts anew": {[]string{first(local)}, []string{down(local), second(local)}, nil, prefix},
+		"with the router's own AS":   {[]string{first(local)}, []string{announceVia(local, "192.0.2.3", 64496, 2, 9)}, []string{change}, ""},
+		"a new prefix":               {nil, []string{second(local)}, nil, changing},
+		"a Loc-RIB that starts anew": {[]string{first(local)}, []string{down(local), second(local)}, nil, changing},
 		"a neighbour after policy":   {[]string{first(accepted)}, []string{second(accepted)}, []string{change}, ""},
 		"one that is lost":           {[]string{first(accepted)}, []string{down(accepted)}, []string{"192.0.2.2 [1 9] to * []"}, "192.0.2.2"},
-		"one beside a Loc-RIB":       {[]string{first(accepted), first(local)}, []string{second(accepted)}, nil, prefix},
-		"one before policy":          {[]string{first(peer)}, []string{second(peer)}, nil, prefix},
-		"a VRF":                      {[]string{first(vrf)}, []string{second(vrf)}, nil, prefix},
+		"one beside a Loc-RIB":       {[]string{first(accepted), first(local)}, []string{second(accepted)}, nil, changing},
+		"one before policy":          {[]string{first(peer)}, []string{second(peer)}, nil, changing},
+		"a VRF":                      {[]string{first(vrf)}, []string{second(vrf)}, nil, changing},
 	} {
 		f, now := unplugged(), time.Now()
 		s := f.newSession(ip("192.0.2.1"))
@@ -78,7 +79,7 @@ func TestARouterIsKnownByAllItsAddresses(t *testing.T) {
 	accepted.Flags = bmp.BMP_PEER_FLAG_POST_POLICY
 	accepted.PeerAddress = ip("192.0.2.9")
 	s.hear(time.Now(), []byte(peerUp(0, 0)))
-	s.hear(time.Now(), []byte(announceVia(accepted, "198.18.1.0/24", "192.0.2.9", 1)))
+	s.hear(time.Now(), []byte(announceVia(accepted, "192.0.2.9", 1)))
 	want := []string{"192.0.2.1"}
 	for _, in := range interfaces {
 		if in.GetRouter() == own.GetRouter() {
