@@ -26,6 +26,7 @@ network:
   recorded_at: ""
   ipv6: .5
   split_origins: 0.4
+  feeds: home
   noise: {silent_routers: 0.1, silent_destinations: 0.2, rate_limited_routers: 0.3, icmp_rate: 4, loss: 0.5,
     per_flow_balancers: 0.6, per_packet_balancers: 0.7, source_routed: 0.75, hidden_tunnels: 0.8, churn: 9}
 start: {routes: none, stale: 1, warmup: 5s}
@@ -54,7 +55,7 @@ func TestEveryKey(t *testing.T) {
 	want := Scenario{
 		Name: "all", Duration: 600 * s, Budget: 1000,
 		Network: Network{
-			Routers: 3000, VantagePoints: 10, Destinations: 99, Placement: Internet, ASGraph: "dir/graphs/as-rel.bz2", IPv6: 0.5, SplitOrigins: 0.4,
+			Routers: 3000, VantagePoints: 10, Destinations: 99, Placement: Internet, ASGraph: "dir/graphs/as-rel.bz2", IPv6: 0.5, SplitOrigins: 0.4, Feeds: HomeFeeds,
 			Noise: Noise{0.1, 0.2, 0.3, 4, 0.5, 0.6, 0.7, 0.75, 0.8, 9},
 		},
 		Start:   Start{RoutesNone, 1, 5 * s},
