@@ -4,6 +4,7 @@ import argparse
 import traceback
 from pathlib import Path
 
+import beside_work
 import blind_spots
 import cluster
 import hijack
@@ -42,7 +43,7 @@ INCIDENTS = {
     "customer-filtered-udp": Filter("br1", ["cust"], at={"br1", "cust"}, origin=network.ASN["cust"], cuts_off=True, protocol="udp"),
 }
 
-CASES = blind_spots.CASES | tunnels.CASES | {"hijack": hijack.play}
+CASES = blind_spots.CASES | tunnels.CASES | {"hijack": hijack.play} | beside_work.CASES
 
 
 def play(fault: Fault, times: int, crash: bool) -> int:

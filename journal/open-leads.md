@@ -13,10 +13,9 @@ Faults that independent models saw while testing format 3, and that have neither
 **Events**
 - In `core-link.yaml` at full size, with 50,000 listed paths, the share of new routes that are right fell from 0.98 at 90 s to 0.17 at 180 s. It is not known whether the list matters.
 - Drawn seeds 64019 and 64023 had one `wrong_current` each at `bbbcbcd2`, and some stale imports near an event now show as `changed`, which the scorer does not count.
-- Planned work paged when another change came beside it, and an event of 36 paths took 887 of another's. Both were seen once, on Linux routers.
+- A change [beside planned work](bugs/work-pages-beside-a-change.md) can be reported with more paths than it moved, and page. The incident `shift-with-work` repeats it.
 - On Linux routers, an undo left 10,844 paths suspected at a vantage point that its event had never moved, and 0.4% were current a minute later. Their routes had been discovered just before the event, which is probably why.
 - On Linux routers, an outage of 10,896 paths was routed round after 15 s. Its alert had no update for 200 s, and 2,329 of its paths made a second event.
-- An alert for one dark path was told as a core link's earlier reroute, and named an unrelated reroute as "also part of this outage".
 - A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`.
 
 **Alerts**
@@ -72,7 +71,6 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Outages and their reports**
 - An outage on an older event's detour can page under that event's headline, a few seconds before its own event is judged.
-- An outage that came again on its detour, after a rolling restart, once paged as "17 of 45 unreachable (28 got through again)" while all 45 were dark. Eight runs on one server did not repeat it. By reading, `yield` counts each path 10 s after its own turn, and the rule matched part-way. The alert now also gives the measured count, and rules no longer go by `yield` alone. The headline still does.
 - As a rationed refusal of silent destinations was repaired, its inferred paths became `no_answer` in 3 runs of 5, so the closed event had too few. It did not in 2 runs since silent traces of those paths were stopped.
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.
 - Where probes are scarce, a second hole on another branch of one AS can still join the first one's round in its first two minutes. Webhooks then get `updated`.

@@ -30,6 +30,8 @@ const (
 	retraceAfter = 35 * time.Second
 	// sampleHits is how many of a sample's paths must be cut off to match a rule, which puts the count within a quarter.
 	sampleHits = 64
+	// An event takes converging to show its effect. It is a reroute while under one in mostlyArrive of its paths are cut off.
+	converging, mostlyArrive = 20 * time.Second, 20
 )
 
 // ruling is the work of one look on one rule.
@@ -42,6 +44,8 @@ type ruling struct {
 	claimants []*alert.Alert
 	events    map[uint64]*api.Event
 	tolls     map[uint64]*toll
+	// measured counts the rule's paths that are cut off, by the event that reports them.
+	measured map[uint64]uint32
 	// Paths that were cut off before from are no news, and traces before fresh confirm nothing.
 	from, fresh route.Time
 }
@@ -83,6 +87,10 @@ func (r *ruling) cuts() (cuts outage.Cuts, err error) {
 			return nil, err
 		}
 	}
+	r.measured = map[uint64]uint32{}
+	for _, p := range set.Paths {
+		r.measured[p.Event] += p.Paths
+	}
 	byEvent, passed := map[uint64]outage.Cuts{}, map[uint64]uint32{}
 	for _, p := range set.Paths {
 		byEvent[p.Event] = append(byEvent[p.Event], r.cutOf(p))
@@ -123,6 +131,9 @@ func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
 	if e != nil && p.From < wire.Time(e.GetBeganAt()).Add(-earlySign) { // the event only found it so
 		c.Event, c.Earlier, e = p.Earlier, 0, r.events[p.Earlier]
 	}
+	for r.bystander(e, p.Spell) {
+		c.Event, c.Earlier, e = c.Earlier, 0, r.events[c.Earlier]
+	}
 	if e.GetClosedAt() != nil && p.From > wire.Time(e.GetClosedAt()) { // only its place can tell whether the event has left it so
 		c.Event, c.Earlier, e = 0, c.Event, nil
 	}
@@ -138,6 +149,19 @@ func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
 		c.Sure = float64(p.Paths)
 	}
 	return c
+}
+
+// bystander reports whether an event has only moved a path that something else has cut off: it did not begin with the spell,
+// and nearly all its paths arrive. journal/bugs/dark-path-told-as-reroute.md has the reasons.
+func (r *ruling) bystander(e *api.Event, spell cutoff.Spell) bool {
+	began := wire.Time(e.GetBeganAt())
+	if e == nil || e.GetClosedAt() != nil || r.claimed(e.GetId()) || spell.Through.Sub(began) < converging && began.Sub(spell.From) < converging {
+		return false
+	}
+	d, err := remember(r.looking, about(e, description, ""), describeEvery, func() (*api.Description, error) {
+		return r.DescribeEvent(r.ctx, &api.DescribeEventRequest{Id: e.GetId()})
+	})
+	return err == nil && mostlyArrive*max(d.GetAll().GetUnreachable(), r.measured[e.GetId()]) < d.GetAll().GetPaths()
 }
 
 func (r *ruling) excused(e *api.Event) bool {

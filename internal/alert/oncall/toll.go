@@ -136,7 +136,7 @@ func (r *ruling) withToll(e *api.Event, cuts outage.Cuts, found uint32) (outage.
 		}
 		share, err := r.share(e, t.draw)
 		if err != nil || !r.cfg.Ripe(e, r.now.Std()) {
-			return append(cuts, more), err
+			return r.adding(cuts, more, measured), err
 		}
 		for i, c := range cuts {
 			if c.Event == id { // one trace will do, as far as the later traces of like paths agree
@@ -160,7 +160,15 @@ func (r *ruling) withToll(e *api.Event, cuts outage.Cuts, found uint32) (outage.
 		}
 		more.Inferred = left.paths - min(left.paths, measured+found)
 	}
-	return append(cuts, more), nil
+	return r.adding(cuts, more, measured), nil
+}
+
+// adding leaves out an event that has cut none of the rule's paths off, or an outage beside it would name it and claim its later ones.
+func (r *ruling) adding(cuts outage.Cuts, more outage.Cut, measured uint32) outage.Cuts {
+	if measured+more.Inferred == 0 && more.Sure == 0 && !r.claimed(more.Event) {
+		return cuts
+	}
+	return append(cuts, more)
 }
 
 // toll samples a round. If its outage has been told of, it has the paths traced that may have got through.

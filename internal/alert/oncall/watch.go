@@ -422,6 +422,7 @@ func (l *looking) sumUp(s *alert.Sight, rules []string) error {
 		return nil
 	}
 	s.Description = proto.CloneOf(d)
+	l.countMeasured(s.Description)
 	if tally := s.Description.GetEvent().GetTally(); tally != nil {
 		tally.ShardsBehind += uint32(len(l.look.Silent))
 	}
