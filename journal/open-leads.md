@@ -13,7 +13,6 @@ Faults that independent models saw while testing format 3, and that have neither
 **Events**
 - In `core-link.yaml` at full size, with 50,000 listed paths, the share of new routes that are right fell from 0.98 at 90 s to 0.17 at 180 s. It is not known whether the list matters.
 - Drawn seeds 64019 and 64023 had one `wrong_current` each at `bbbcbcd2`, and some stale imports near an event now show as `changed`, which the scorer does not count.
-- A change [beside planned work](bugs/work-pages-beside-a-change.md) can be reported with more paths than it moved, and page. The incident `shift-with-work` repeats it.
 - On Linux routers, an undo left 10,844 paths suspected at a vantage point that its event had never moved, and 0.4% were current a minute later. Their routes had been discovered just before the event, which is probably why.
 - On Linux routers, an outage of 10,896 paths was routed round after 15 s. Its alert had no update for 200 s, and 2,329 of its paths made a second event.
 - A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`.

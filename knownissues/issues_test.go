@@ -32,6 +32,7 @@ var issues = map[string]show{
 	"pending-when-starved":      goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"over-hop-cap":              goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 
+	"work-pages-beside-a-change":  incident("shift-with-work", "shift-after-work"),
 	"size-over-mtu":               goTest("internal/prober", "TestAnOutageIsSeenThoughItsPathsSizeIsOverTheProbersMTU"),
 	"firewall-reset-as-host":      goTest("internal/prober", "TestAFirewallsResetIsNoArrivalOnAPathTrackedByTCP"),
 	"host-reset-as-firewall":      goTest("internal/prober", "TestAHostsOwnResetCountsThoughItsRoutersRepliesTakeALongerWayBack"),
