@@ -420,7 +420,10 @@ type Event struct {
 	// It is listed because of ListEventsRequest.or_at_asn, so its counts are not narrowed to that origin.
 	AtAsn bool `protobuf:"varint,30,opt,name=at_asn,json=atAsn,proto3" json:"at_asn,omitempty"`
 	// It was undone without a probe having shown a repair at its place, as when its paths take a way around that. The fault may last.
-	RepairUnseen  bool `protobuf:"varint,31,opt,name=repair_unseen,json=repairUnseen,proto3" json:"repair_unseen,omitempty"`
+	RepairUnseen bool `protobuf:"varint,31,opt,name=repair_unseen,json=repairUnseen,proto3" json:"repair_unseen,omitempty"`
+	// Links left the IGP's topology, and its paths are inferred from that alone: they moved inside a tunnel, and show the same hops.
+	// Those that had other equal-cost ways may not have moved, and are superseded. It has no example.
+	FromIgp       *bool `protobuf:"varint,60,opt,name=from_igp,json=fromIgp,proto3,oneof" json:"from_igp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +598,13 @@ func (x *Event) GetRepairUnseen() bool {
 	return false
 }
 
+func (x *Event) GetFromIgp() bool {
+	if x != nil && x.FromIgp != nil {
+		return *x.FromIgp
+	}
+	return false
+}
+
 // Round is one time that an event happened.
 type Round struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -732,7 +742,7 @@ type Cause struct {
 	Unheard   []string `protobuf:"bytes,43,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	// Unset in an alert that release 0.4.0 stored, and for a degradation.
 	Movement *Movement `protobuf:"varint,44,opt,name=movement,proto3,enum=changewatch.v1.Movement,oneof" json:"movement,omitempty"`
-	// Traces do not show the place, as in a tunnel. With no ends, it cannot be told.
+	// Traces do not show the place, as in a tunnel. Its ends are inferred from the IGP's topology. With none, it cannot be told.
 	Hidden        *bool `protobuf:"varint,45,opt,name=hidden,proto3,oneof" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2569,9 +2579,11 @@ type Path struct {
 	// In an event, with routes, for a changed path: the probe that showed it to have moved.
 	Proof *Proof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	// If asked for: its destination's labels and origin today and, for a latest route, the open events that report the path.
-	Labels        map[string]string `protobuf:"bytes,40,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Asn           uint32            `protobuf:"varint,41,opt,name=asn,proto3" json:"asn,omitempty"`
-	EventIds      []uint64          `protobuf:"varint,42,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
+	Labels   map[string]string `protobuf:"bytes,40,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Asn      uint32            `protobuf:"varint,41,opt,name=asn,proto3" json:"asn,omitempty"`
+	EventIds []uint64          `protobuf:"varint,42,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
+	// With through: the route does not show the hop, and crosses it by the IGP's topology. It is under 1 if it has equal-cost ways around.
+	HiddenShare   *float64 `protobuf:"fixed64,60,opt,name=hidden_share,json=hiddenShare,proto3,oneof" json:"hidden_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2716,6 +2728,13 @@ func (x *Path) GetEventIds() []uint64 {
 		return x.EventIds
 	}
 	return nil
+}
+
+func (x *Path) GetHiddenShare() float64 {
+	if x != nil && x.HiddenShare != nil {
+		return *x.HiddenShare
+	}
+	return 0
 }
 
 // Proof is a probe on one path that showed it to have left its old route.
@@ -3676,7 +3695,7 @@ var File_changewatch_v1_event_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\n" +
-	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/network.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x06\n" +
+	"\x1achangewatch/v1/event.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/network.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/watched.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9a\a\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1b.changewatch.v1.EventStatusR\x06status\x12\x14\n" +
@@ -3702,7 +3721,9 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x06effect\x18\x18 \x01(\v2\x16.changewatch.v1.EffectR\x06effect\x12\x1a\n" +
 	"\bheadline\x18\x19 \x01(\tR\bheadline\x12\x15\n" +
 	"\x06at_asn\x18\x1e \x01(\bR\x05atAsn\x12#\n" +
-	"\rrepair_unseen\x18\x1f \x01(\bR\frepairUnseen\"\xb4\x03\n" +
+	"\rrepair_unseen\x18\x1f \x01(\bR\frepairUnseen\x12\x1e\n" +
+	"\bfrom_igp\x18< \x01(\bH\x00R\afromIgp\x88\x01\x01B\v\n" +
+	"\t_from_igp\"\xb4\x03\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x125\n" +
 	"\bbegan_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x127\n" +
@@ -3900,7 +3921,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\thop_table\x18\x04 \x03(\tR\bhopTable\x12\x19\n" +
 	"\bevent_id\x18\x05 \x01(\x04R\aeventId\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\rR\x05round\x121\n" +
-	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xfc\x05\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xb5\x06\n" +
 	"\x04Path\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12/\n" +
@@ -3919,12 +3940,14 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x05proof\x18\x0f \x01(\v2\x15.changewatch.v1.ProofR\x05proof\x128\n" +
 	"\x06labels\x18( \x03(\v2 .changewatch.v1.Path.LabelsEntryR\x06labels\x12\x10\n" +
 	"\x03asn\x18) \x01(\rR\x03asn\x12\x1b\n" +
-	"\tevent_ids\x18* \x03(\x04R\beventIds\x1a9\n" +
+	"\tevent_ids\x18* \x03(\x04R\beventIds\x12&\n" +
+	"\fhidden_share\x18< \x01(\x01H\x01R\vhiddenShare\x88\x01\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_current\"W\n" +
+	"\b_currentB\x0f\n" +
+	"\r_hidden_share\"W\n" +
 	"\x05Proof\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\rR\x03ttl\x12\x10\n" +
@@ -4212,6 +4235,7 @@ func file_changewatch_v1_event_proto_init() {
 	file_changewatch_v1_network_proto_init()
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_watched_proto_init()
+	file_changewatch_v1_event_proto_msgTypes[0].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[1].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[2].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[3].OneofWrappers = []any{}

@@ -132,8 +132,11 @@ type GetImpactResponse struct {
 	// It may be idle, or carry any number of paths inside a tunnel, so the counts mean nothing.
 	CannotTell *bool `protobuf:"varint,16,opt,name=cannot_tell,json=cannotTell,proto3,oneof" json:"cannot_tell,omitempty"`
 	// Those that open events have moved off it since their last traces, and onto it. Only the latter are among the paths.
-	MovedOff      *uint32 `protobuf:"varint,17,opt,name=moved_off,json=movedOff,proto3,oneof" json:"moved_off,omitempty"`
-	MovedOn       *uint32 `protobuf:"varint,18,opt,name=moved_on,json=movedOn,proto3,oneof" json:"moved_on,omitempty"`
+	MovedOff *uint32 `protobuf:"varint,17,opt,name=moved_off,json=movedOff,proto3,oneof" json:"moved_off,omitempty"`
+	MovedOn  *uint32 `protobuf:"varint,18,opt,name=moved_on,json=movedOn,proto3,oneof" json:"moved_on,omitempty"`
+	// Those of the paths whose routes do not show it, and that cross it by the IGP's topology: by every shortest way, and by only some.
+	Hidden        *uint32 `protobuf:"varint,19,opt,name=hidden,proto3,oneof" json:"hidden,omitempty"`
+	HiddenPerhaps *uint32 `protobuf:"varint,20,opt,name=hidden_perhaps,json=hiddenPerhaps,proto3,oneof" json:"hidden_perhaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +297,20 @@ func (x *GetImpactResponse) GetMovedOn() uint32 {
 	return 0
 }
 
+func (x *GetImpactResponse) GetHidden() uint32 {
+	if x != nil && x.Hidden != nil {
+		return *x.Hidden
+	}
+	return 0
+}
+
+func (x *GetImpactResponse) GetHiddenPerhaps() uint32 {
+	if x != nil && x.HiddenPerhaps != nil {
+		return *x.HiddenPerhaps
+	}
+	return 0
+}
+
 // Detour is one way that paths have taken around a place.
 type Detour struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -401,7 +418,7 @@ const file_changewatch_v1_impact_proto_rawDesc = "" +
 	"\x04link\x18\x02 \x03(\tR\x04link\x12#\n" +
 	"\rneighbour_asn\x18\x03 \x01(\rR\fneighbourAsn\x122\n" +
 	"\x06filter\x18\x04 \x01(\v2\x1a.changewatch.v1.PathFilterR\x06filter\x12\x10\n" +
-	"\x03top\x18\x05 \x01(\rR\x03top\"\xec\x05\n" +
+	"\x03top\x18\x05 \x01(\rR\x03top\"\xd3\x06\n" +
 	"\x11GetImpactResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x12\x16\n" +
@@ -424,12 +441,16 @@ const file_changewatch_v1_impact_proto_rawDesc = "" +
 	"\vcannot_tell\x18\x10 \x01(\bH\x01R\n" +
 	"cannotTell\x88\x01\x01\x12 \n" +
 	"\tmoved_off\x18\x11 \x01(\rH\x02R\bmovedOff\x88\x01\x01\x12\x1e\n" +
-	"\bmoved_on\x18\x12 \x01(\rH\x03R\amovedOn\x88\x01\x01B\v\n" +
+	"\bmoved_on\x18\x12 \x01(\rH\x03R\amovedOn\x88\x01\x01\x12\x1b\n" +
+	"\x06hidden\x18\x13 \x01(\rH\x04R\x06hidden\x88\x01\x01\x12*\n" +
+	"\x0ehidden_perhaps\x18\x14 \x01(\rH\x05R\rhiddenPerhaps\x88\x01\x01B\v\n" +
 	"\t_left_outB\x0e\n" +
 	"\f_cannot_tellB\f\n" +
 	"\n" +
 	"_moved_offB\v\n" +
-	"\t_moved_on\"\xfb\x01\n" +
+	"\t_moved_onB\t\n" +
+	"\a_hiddenB\x11\n" +
+	"\x0f_hidden_perhaps\"\xfb\x01\n" +
 	"\x06Detour\x12\x14\n" +
 	"\x05paths\x18\x01 \x01(\rR\x05paths\x12+\n" +
 	"\x04from\x18\x02 \x01(\v2\x17.changewatch.v1.SuspectR\x04from\x12)\n" +

@@ -264,7 +264,7 @@ components:
             - boolean
             - "null"
           title: hidden
-          description: Traces do not show the place, as in a tunnel. With no ends, it cannot be told.
+          description: Traces do not show the place, as in a tunnel. Its ends are inferred from the IGP's topology. With none, it cannot be told.
       title: Cause
       additionalProperties: false
       description: Cause is the one happening that best explains an event's changes.
@@ -1021,6 +1021,14 @@ components:
           type: boolean
           title: repair_unseen
           description: It was undone without a probe having shown a repair at its place, as when its paths take a way around that. The fault may last.
+        from_igp:
+          type:
+            - boolean
+            - "null"
+          title: from_igp
+          description: |-
+            Links left the IGP's topology, and its paths are inferred from that alone: they moved inside a tunnel, and show the same hops.
+             Those that had other equal-cost ways may not have moved, and are superseded. It has no example.
       title: Event
       additionalProperties: false
       description: Event is one routing event. The counts are those of its latest round.
@@ -1522,6 +1530,17 @@ components:
             - integer
             - "null"
           title: moved_on
+        hidden:
+          type:
+            - integer
+            - "null"
+          title: hidden
+          description: 'Those of the paths whose routes do not show it, and that cross it by the IGP''s topology: by every shortest way, and by only some.'
+        hidden_perhaps:
+          type:
+            - integer
+            - "null"
+          title: hidden_perhaps
       title: GetImpactResponse
       additionalProperties: false
       description: 'The paths that cross a place now: by their latest measured routes or, if an open event has moved them since, their predicted ones.'
@@ -1668,6 +1687,12 @@ components:
         presumed_back:
           title: presumed_back
           $ref: '#/components/schemas/changewatch.v1.Presumption'
+        hidden_hops:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.HiddenHop'
+          title: hidden_hops
+          description: Inferred from the IGP's present topology, in order. A route of the past has none.
       title: GetRouteResponse
       additionalProperties: false
     changewatch.v1.GetStatusRequest:
@@ -1841,6 +1866,50 @@ components:
           $ref: '#/components/schemas/changewatch.v1.Watched'
       title: GetSummaryResponse
       additionalProperties: false
+    changewatch.v1.GetTopologyRequest:
+      type: object
+      title: GetTopologyRequest
+      additionalProperties: false
+    changewatch.v1.GetTopologyResponse:
+      type: object
+      properties:
+        as_of:
+          title: as_of
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        topology:
+          title: topology
+          description: Unset if there is none.
+          $ref: '#/components/schemas/changewatch.v1.Topology'
+        source:
+          type: string
+          title: source
+          description: Who last gave it, and when.
+        heard_at:
+          title: heard_at
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+        set_aside:
+          type: string
+          title: set_aside
+          description: Why nothing is inferred from it, if so.
+        gone:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.GoneLink'
+          title: gone
+          description: The links that have left it in the last day, and are not back.
+      title: GetTopologyResponse
+      additionalProperties: false
+    changewatch.v1.GoneLink:
+      type: object
+      properties:
+        link:
+          title: link
+          $ref: '#/components/schemas/changewatch.v1.TopologyLink'
+        left_at:
+          title: left_at
+          $ref: '#/components/schemas/google.protobuf.Timestamp'
+      title: GoneLink
+      additionalProperties: false
     changewatch.v1.Graph:
       type: object
       properties:
@@ -1922,6 +1991,28 @@ components:
         - HARM_SLOWER
         - HARM_UNREACHABLE
       description: Harm is the worst that an event did to its paths.
+    changewatch.v1.HiddenHop:
+      type: object
+      properties:
+        before_ttl:
+          type: integer
+          title: before_ttl
+          description: The TTL of the next hop that answers.
+        router:
+          type: string
+          title: router
+        address:
+          type: string
+          title: address
+          description: That of the port by which the path comes to it, if there is just one and it is known.
+        share:
+          type: number
+          title: share
+          format: double
+          description: 'Under 1 if there are equal-cost ways around it: the part of all flows that crosses it, if routers split them evenly.'
+      title: HiddenHop
+      additionalProperties: false
+      description: HiddenHop is a router that lies between two hops of a route, and does not show.
     changewatch.v1.HintRequest:
       type: object
       properties:
@@ -3036,6 +3127,13 @@ components:
               - string
             format: int64
           title: event_ids
+        hidden_share:
+          type:
+            - number
+            - "null"
+          title: hidden_share
+          format: double
+          description: 'With through: the route does not show the hop, and crosses it by the IGP''s topology. It is under 1 if it has equal-cost ways around.'
       title: Path
       additionalProperties: false
     changewatch.v1.Path.LabelsEntry:
@@ -3659,6 +3757,19 @@ components:
       description: |-
         Adds shards until there are so many. New vantage points go to those that have fewest, and the others stay where they are.
          It is refused while a server is down, and if there are more already.
+    changewatch.v1.SetTopologyRequest:
+      type: object
+      properties:
+        topology:
+          title: topology
+          description: Unset to clear it. A link that the one before had, and this one lacks, has failed.
+          $ref: '#/components/schemas/changewatch.v1.Topology'
+        fresh_for:
+          title: fresh_for
+          description: 'It is set aside if no other comes within this time: from 10 s to a year, and an hour by default.'
+          $ref: '#/components/schemas/google.protobuf.Duration'
+      title: SetTopologyRequest
+      additionalProperties: false
     changewatch.v1.SetVantagePointsRequest:
       type: object
       properties:
@@ -4155,6 +4266,74 @@ components:
       title: Toll
       additionalProperties: false
       description: Toll is what the events of one link, neighbour or label did in a span of time.
+    changewatch.v1.Topology:
+      type: object
+      properties:
+        routers:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.TopologyRouter'
+          title: routers
+        links:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.TopologyLink'
+          title: links
+          description: Those that both routers confirm. A LAN has one for each pair of its routers.
+      title: Topology
+      additionalProperties: false
+      description: 'Topology is the operator''s own network, as OSPF or IS-IS has it: 5,000 routers and 20,000 links at most.'
+    changewatch.v1.TopologyEnd:
+      type: object
+      properties:
+        router:
+          type: string
+          title: router
+          description: Its router's id.
+        address:
+          type: string
+          title: address
+          description: Empty if it is not known.
+        metric:
+          type: integer
+          title: metric
+          description: That of leaving by it.
+      title: TopologyEnd
+      additionalProperties: false
+    changewatch.v1.TopologyLink:
+      type: object
+      properties:
+        a:
+          title: a
+          $ref: '#/components/schemas/changewatch.v1.TopologyEnd'
+        b:
+          title: b
+          $ref: '#/components/schemas/changewatch.v1.TopologyEnd'
+      title: TopologyLink
+      additionalProperties: false
+    changewatch.v1.TopologyRouter:
+      type: object
+      properties:
+        id:
+          type: string
+          title: id
+          description: Its router ID or system ID.
+        name:
+          type: string
+          title: name
+          description: Its hostname. A router is matched with the inventory's by an address, or else by this.
+        addresses:
+          type: array
+          items:
+            type: string
+          title: addresses
+          description: Up to eight that are on none of its links.
+        no_transit:
+          type: boolean
+          title: no_transit
+          description: No path may cross it, as with IS-IS's overload bit.
+      title: TopologyRouter
+      additionalProperties: false
     changewatch.v1.TraceRequest:
       type: object
       properties:
@@ -5518,6 +5697,41 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/changewatch.v1.GetSummaryResponse'
+  /changewatch.v1.Changewatch/GetTopology:
+    post:
+      tags:
+        - Changewatch
+      summary: GetTopology
+      operationId: Changewatch_GetTopology
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/changewatch.v1.GetTopologyRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/changewatch.v1.GetTopologyResponse'
   /changewatch.v1.Changewatch/Hint:
     post:
       tags:
@@ -6240,6 +6454,41 @@ paths:
           application/json:
             schema:
               $ref: '#/components/schemas/changewatch.v1.SetShardsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/changewatch.v1.Ack'
+  /changewatch.v1.Changewatch/SetTopology:
+    post:
+      tags:
+        - Changewatch
+      summary: SetTopology
+      operationId: Changewatch_SetTopology
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/changewatch.v1.SetTopologyRequest'
         required: true
       responses:
         default:

@@ -750,8 +750,10 @@ type GetRouteResponse struct {
 	// Set if the probes are not the prober's own: those that Trace was asked for, or else those that the watchlist gives the path now.
 	Packets *Packets `protobuf:"bytes,41,opt,name=packets,proto3" json:"packets,omitempty"`
 	// For a past time: from when the route was measured until that time.
-	Watched       *Watched     `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
-	PresumedBack  *Presumption `protobuf:"bytes,53,opt,name=presumed_back,json=presumedBack,proto3" json:"presumed_back,omitempty"`
+	Watched      *Watched     `protobuf:"bytes,30,opt,name=watched,proto3" json:"watched,omitempty"`
+	PresumedBack *Presumption `protobuf:"bytes,53,opt,name=presumed_back,json=presumedBack,proto3" json:"presumed_back,omitempty"`
+	// Inferred from the IGP's present topology, in order. A route of the past has none.
+	HiddenHops    []*HiddenHop `protobuf:"bytes,60,rep,name=hidden_hops,json=hiddenHops,proto3" json:"hidden_hops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,6 +893,85 @@ func (x *GetRouteResponse) GetPresumedBack() *Presumption {
 	return nil
 }
 
+func (x *GetRouteResponse) GetHiddenHops() []*HiddenHop {
+	if x != nil {
+		return x.HiddenHops
+	}
+	return nil
+}
+
+// HiddenHop is a router that lies between two hops of a route, and does not show.
+type HiddenHop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The TTL of the next hop that answers.
+	BeforeTtl uint32 `protobuf:"varint,1,opt,name=before_ttl,json=beforeTtl,proto3" json:"before_ttl,omitempty"`
+	Router    string `protobuf:"bytes,2,opt,name=router,proto3" json:"router,omitempty"`
+	// That of the port by which the path comes to it, if there is just one and it is known.
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// Under 1 if there are equal-cost ways around it: the part of all flows that crosses it, if routers split them evenly.
+	Share         float64 `protobuf:"fixed64,4,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HiddenHop) Reset() {
+	*x = HiddenHop{}
+	mi := &file_changewatch_v1_route_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HiddenHop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HiddenHop) ProtoMessage() {}
+
+func (x *HiddenHop) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_route_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HiddenHop.ProtoReflect.Descriptor instead.
+func (*HiddenHop) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HiddenHop) GetBeforeTtl() uint32 {
+	if x != nil {
+		return x.BeforeTtl
+	}
+	return 0
+}
+
+func (x *HiddenHop) GetRouter() string {
+	if x != nil {
+		return x.Router
+	}
+	return ""
+}
+
+func (x *HiddenHop) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *HiddenHop) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 // Presumption says that a path is taken to be on its route from before an undone event, though no probe of its own has shown that yet.
 // Its route is not current, and may be the detour.
 type Presumption struct {
@@ -908,7 +989,7 @@ type Presumption struct {
 
 func (x *Presumption) Reset() {
 	*x = Presumption{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[6]
+	mi := &file_changewatch_v1_route_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1001,7 @@ func (x *Presumption) String() string {
 func (*Presumption) ProtoMessage() {}
 
 func (x *Presumption) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[6]
+	mi := &file_changewatch_v1_route_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1014,7 @@ func (x *Presumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presumption.ProtoReflect.Descriptor instead.
 func (*Presumption) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{6}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Presumption) GetEventId() uint64 {
@@ -993,7 +1074,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[7]
+	mi := &file_changewatch_v1_route_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1086,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[7]
+	mi := &file_changewatch_v1_route_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1099,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{7}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetVantagePoint() string {
@@ -1113,7 +1194,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[8]
+	mi := &file_changewatch_v1_route_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1206,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[8]
+	mi := &file_changewatch_v1_route_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1219,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{8}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetHistoryRequest) GetVantagePoint() string {
@@ -1197,7 +1278,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[9]
+	mi := &file_changewatch_v1_route_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1290,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[9]
+	mi := &file_changewatch_v1_route_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1303,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{9}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetHistoryResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1288,7 +1369,7 @@ type DiffRoutesRequest struct {
 
 func (x *DiffRoutesRequest) Reset() {
 	*x = DiffRoutesRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[10]
+	mi := &file_changewatch_v1_route_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1381,7 @@ func (x *DiffRoutesRequest) String() string {
 func (*DiffRoutesRequest) ProtoMessage() {}
 
 func (x *DiffRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[10]
+	mi := &file_changewatch_v1_route_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1394,7 @@ func (x *DiffRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRoutesRequest.ProtoReflect.Descriptor instead.
 func (*DiffRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{10}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DiffRoutesRequest) GetVantagePoint() string {
@@ -1360,7 +1441,7 @@ type DiffRoutesResponse struct {
 
 func (x *DiffRoutesResponse) Reset() {
 	*x = DiffRoutesResponse{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[11]
+	mi := &file_changewatch_v1_route_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1453,7 @@ func (x *DiffRoutesResponse) String() string {
 func (*DiffRoutesResponse) ProtoMessage() {}
 
 func (x *DiffRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[11]
+	mi := &file_changewatch_v1_route_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1466,7 @@ func (x *DiffRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRoutesResponse.ProtoReflect.Descriptor instead.
 func (*DiffRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{11}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DiffRoutesResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1448,7 +1529,7 @@ type PathFilter struct {
 
 func (x *PathFilter) Reset() {
 	*x = PathFilter{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[12]
+	mi := &file_changewatch_v1_route_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1541,7 @@ func (x *PathFilter) String() string {
 func (*PathFilter) ProtoMessage() {}
 
 func (x *PathFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[12]
+	mi := &file_changewatch_v1_route_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1554,7 @@ func (x *PathFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathFilter.ProtoReflect.Descriptor instead.
 func (*PathFilter) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{12}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PathFilter) GetVantagePoint() string {
@@ -1531,7 +1612,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[13]
+	mi := &file_changewatch_v1_route_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1624,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[13]
+	mi := &file_changewatch_v1_route_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1637,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{13}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListChangesRequest) GetSince() *timestamppb.Timestamp {
@@ -1632,7 +1713,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[14]
+	mi := &file_changewatch_v1_route_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1725,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[14]
+	mi := &file_changewatch_v1_route_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1738,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{14}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListChangesResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1712,7 +1793,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[15]
+	mi := &file_changewatch_v1_route_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1805,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[15]
+	mi := &file_changewatch_v1_route_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1818,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{15}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Record) GetVantagePoint() string {
@@ -1787,7 +1868,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[16]
+	mi := &file_changewatch_v1_route_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1880,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[16]
+	mi := &file_changewatch_v1_route_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1893,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{16}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ImportRequest) GetRecords() []*Record {
@@ -1841,7 +1922,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[17]
+	mi := &file_changewatch_v1_route_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1934,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[17]
+	mi := &file_changewatch_v1_route_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1947,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{17}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ImportResponse) GetAsOf() *timestamppb.Timestamp {
@@ -1905,7 +1986,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_changewatch_v1_route_proto_msgTypes[18]
+	mi := &file_changewatch_v1_route_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +1998,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_route_proto_msgTypes[18]
+	mi := &file_changewatch_v1_route_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2011,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{18}
+	return file_changewatch_v1_route_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TraceRequest) GetVantagePoint() string {
@@ -2004,7 +2085,7 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\x0fGetRouteRequest\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12*\n" +
-	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xc5\x05\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\x81\x06\n" +
 	"\x10GetRouteResponse\x12/\n" +
 	"\x05as_of\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04asOf\x12#\n" +
 	"\rvantage_point\x18\x02 \x01(\tR\fvantagePoint\x12 \n" +
@@ -2022,7 +2103,15 @@ const file_changewatch_v1_route_proto_rawDesc = "" +
 	"\aone_off\x18( \x01(\bR\x06oneOff\x121\n" +
 	"\apackets\x18) \x01(\v2\x17.changewatch.v1.PacketsR\apackets\x121\n" +
 	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\x12@\n" +
-	"\rpresumed_back\x185 \x01(\v2\x1b.changewatch.v1.PresumptionR\fpresumedBack\"\x90\x01\n" +
+	"\rpresumed_back\x185 \x01(\v2\x1b.changewatch.v1.PresumptionR\fpresumedBack\x12:\n" +
+	"\vhidden_hops\x18< \x03(\v2\x19.changewatch.v1.HiddenHopR\n" +
+	"hiddenHops\"r\n" +
+	"\tHiddenHop\x12\x1d\n" +
+	"\n" +
+	"before_ttl\x18\x01 \x01(\rR\tbeforeTtl\x12\x16\n" +
+	"\x06router\x18\x02 \x01(\tR\x06router\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05share\x18\x04 \x01(\x01R\x05share\"\x90\x01\n" +
 	"\vPresumption\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\x04R\aeventId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x18\n" +
@@ -2173,7 +2262,7 @@ func file_changewatch_v1_route_proto_rawDescGZIP() []byte {
 }
 
 var file_changewatch_v1_route_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_changewatch_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_changewatch_v1_route_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_changewatch_v1_route_proto_goTypes = []any{
 	(Stop)(0),                     // 0: changewatch.v1.Stop
 	(Evidence)(0),                 // 1: changewatch.v1.Evidence
@@ -2185,80 +2274,82 @@ var file_changewatch_v1_route_proto_goTypes = []any{
 	(*Zone)(nil),                  // 7: changewatch.v1.Zone
 	(*GetRouteRequest)(nil),       // 8: changewatch.v1.GetRouteRequest
 	(*GetRouteResponse)(nil),      // 9: changewatch.v1.GetRouteResponse
-	(*Presumption)(nil),           // 10: changewatch.v1.Presumption
-	(*Change)(nil),                // 11: changewatch.v1.Change
-	(*GetHistoryRequest)(nil),     // 12: changewatch.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),    // 13: changewatch.v1.GetHistoryResponse
-	(*DiffRoutesRequest)(nil),     // 14: changewatch.v1.DiffRoutesRequest
-	(*DiffRoutesResponse)(nil),    // 15: changewatch.v1.DiffRoutesResponse
-	(*PathFilter)(nil),            // 16: changewatch.v1.PathFilter
-	(*ListChangesRequest)(nil),    // 17: changewatch.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),   // 18: changewatch.v1.ListChangesResponse
-	(*Record)(nil),                // 19: changewatch.v1.Record
-	(*ImportRequest)(nil),         // 20: changewatch.v1.ImportRequest
-	(*ImportResponse)(nil),        // 21: changewatch.v1.ImportResponse
-	(*TraceRequest)(nil),          // 22: changewatch.v1.TraceRequest
-	nil,                           // 23: changewatch.v1.Change.LabelsEntry
-	nil,                           // 24: changewatch.v1.PathFilter.LabelsEntry
-	nil,                           // 25: changewatch.v1.PathFilter.VantagePointLabelsEntry
-	nil,                           // 26: changewatch.v1.ImportResponse.SkippedEntry
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(*Packets)(nil),               // 28: changewatch.v1.Packets
-	(*Watched)(nil),               // 29: changewatch.v1.Watched
+	(*HiddenHop)(nil),             // 10: changewatch.v1.HiddenHop
+	(*Presumption)(nil),           // 11: changewatch.v1.Presumption
+	(*Change)(nil),                // 12: changewatch.v1.Change
+	(*GetHistoryRequest)(nil),     // 13: changewatch.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),    // 14: changewatch.v1.GetHistoryResponse
+	(*DiffRoutesRequest)(nil),     // 15: changewatch.v1.DiffRoutesRequest
+	(*DiffRoutesResponse)(nil),    // 16: changewatch.v1.DiffRoutesResponse
+	(*PathFilter)(nil),            // 17: changewatch.v1.PathFilter
+	(*ListChangesRequest)(nil),    // 18: changewatch.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),   // 19: changewatch.v1.ListChangesResponse
+	(*Record)(nil),                // 20: changewatch.v1.Record
+	(*ImportRequest)(nil),         // 21: changewatch.v1.ImportRequest
+	(*ImportResponse)(nil),        // 22: changewatch.v1.ImportResponse
+	(*TraceRequest)(nil),          // 23: changewatch.v1.TraceRequest
+	nil,                           // 24: changewatch.v1.Change.LabelsEntry
+	nil,                           // 25: changewatch.v1.PathFilter.LabelsEntry
+	nil,                           // 26: changewatch.v1.PathFilter.VantagePointLabelsEntry
+	nil,                           // 27: changewatch.v1.ImportResponse.SkippedEntry
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*Packets)(nil),               // 29: changewatch.v1.Packets
+	(*Watched)(nil),               // 30: changewatch.v1.Watched
 }
 var file_changewatch_v1_route_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Route.stop:type_name -> changewatch.v1.Stop
-	27, // 1: changewatch.v1.Route.measured_at:type_name -> google.protobuf.Timestamp
+	28, // 1: changewatch.v1.Route.measured_at:type_name -> google.protobuf.Timestamp
 	6,  // 2: changewatch.v1.Route.details:type_name -> changewatch.v1.Hop
 	5,  // 3: changewatch.v1.Route.choices:type_name -> changewatch.v1.Choice
-	27, // 4: changewatch.v1.Route.last_traced_at:type_name -> google.protobuf.Timestamp
+	28, // 4: changewatch.v1.Route.last_traced_at:type_name -> google.protobuf.Timestamp
 	1,  // 5: changewatch.v1.Hop.evidence:type_name -> changewatch.v1.Evidence
-	27, // 6: changewatch.v1.GetRouteRequest.at:type_name -> google.protobuf.Timestamp
-	27, // 7: changewatch.v1.GetRouteResponse.as_of:type_name -> google.protobuf.Timestamp
+	28, // 6: changewatch.v1.GetRouteRequest.at:type_name -> google.protobuf.Timestamp
+	28, // 7: changewatch.v1.GetRouteResponse.as_of:type_name -> google.protobuf.Timestamp
 	4,  // 8: changewatch.v1.GetRouteResponse.route:type_name -> changewatch.v1.Route
-	27, // 9: changewatch.v1.GetRouteResponse.checked_at:type_name -> google.protobuf.Timestamp
+	28, // 9: changewatch.v1.GetRouteResponse.checked_at:type_name -> google.protobuf.Timestamp
 	2,  // 10: changewatch.v1.GetRouteResponse.staleness:type_name -> changewatch.v1.Staleness
 	4,  // 11: changewatch.v1.GetRouteResponse.predicted:type_name -> changewatch.v1.Route
-	27, // 12: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
-	28, // 13: changewatch.v1.GetRouteResponse.packets:type_name -> changewatch.v1.Packets
-	29, // 14: changewatch.v1.GetRouteResponse.watched:type_name -> changewatch.v1.Watched
-	10, // 15: changewatch.v1.GetRouteResponse.presumed_back:type_name -> changewatch.v1.Presumption
-	4,  // 16: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
-	4,  // 17: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
-	7,  // 18: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
-	3,  // 19: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
-	23, // 20: changewatch.v1.Change.labels:type_name -> changewatch.v1.Change.LabelsEntry
-	27, // 21: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
-	27, // 22: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
-	27, // 23: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
-	11, // 24: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
-	27, // 25: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
-	29, // 26: changewatch.v1.GetHistoryResponse.watched:type_name -> changewatch.v1.Watched
-	27, // 27: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
-	27, // 28: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
-	27, // 29: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
-	4,  // 30: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
-	4,  // 31: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
-	7,  // 32: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
-	29, // 33: changewatch.v1.DiffRoutesResponse.watched:type_name -> changewatch.v1.Watched
-	24, // 34: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
-	25, // 35: changewatch.v1.PathFilter.vantage_point_labels:type_name -> changewatch.v1.PathFilter.VantagePointLabelsEntry
-	27, // 36: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
-	27, // 37: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
-	16, // 38: changewatch.v1.ListChangesRequest.filter:type_name -> changewatch.v1.PathFilter
-	27, // 39: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
-	11, // 40: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
-	29, // 41: changewatch.v1.ListChangesResponse.watched:type_name -> changewatch.v1.Watched
-	4,  // 42: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
-	19, // 43: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
-	27, // 44: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
-	26, // 45: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
-	28, // 46: changewatch.v1.TraceRequest.packets:type_name -> changewatch.v1.Packets
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	28, // 12: changewatch.v1.GetRouteResponse.vantage_point_heard_at:type_name -> google.protobuf.Timestamp
+	29, // 13: changewatch.v1.GetRouteResponse.packets:type_name -> changewatch.v1.Packets
+	30, // 14: changewatch.v1.GetRouteResponse.watched:type_name -> changewatch.v1.Watched
+	11, // 15: changewatch.v1.GetRouteResponse.presumed_back:type_name -> changewatch.v1.Presumption
+	10, // 16: changewatch.v1.GetRouteResponse.hidden_hops:type_name -> changewatch.v1.HiddenHop
+	4,  // 17: changewatch.v1.Change.route:type_name -> changewatch.v1.Route
+	4,  // 18: changewatch.v1.Change.previous:type_name -> changewatch.v1.Route
+	7,  // 19: changewatch.v1.Change.zones:type_name -> changewatch.v1.Zone
+	3,  // 20: changewatch.v1.Change.fate:type_name -> changewatch.v1.Fate
+	24, // 21: changewatch.v1.Change.labels:type_name -> changewatch.v1.Change.LabelsEntry
+	28, // 22: changewatch.v1.GetHistoryRequest.since:type_name -> google.protobuf.Timestamp
+	28, // 23: changewatch.v1.GetHistoryRequest.until:type_name -> google.protobuf.Timestamp
+	28, // 24: changewatch.v1.GetHistoryResponse.as_of:type_name -> google.protobuf.Timestamp
+	12, // 25: changewatch.v1.GetHistoryResponse.changes:type_name -> changewatch.v1.Change
+	28, // 26: changewatch.v1.GetHistoryResponse.checked_at:type_name -> google.protobuf.Timestamp
+	30, // 27: changewatch.v1.GetHistoryResponse.watched:type_name -> changewatch.v1.Watched
+	28, // 28: changewatch.v1.DiffRoutesRequest.from:type_name -> google.protobuf.Timestamp
+	28, // 29: changewatch.v1.DiffRoutesRequest.to:type_name -> google.protobuf.Timestamp
+	28, // 30: changewatch.v1.DiffRoutesResponse.as_of:type_name -> google.protobuf.Timestamp
+	4,  // 31: changewatch.v1.DiffRoutesResponse.old_route:type_name -> changewatch.v1.Route
+	4,  // 32: changewatch.v1.DiffRoutesResponse.new_route:type_name -> changewatch.v1.Route
+	7,  // 33: changewatch.v1.DiffRoutesResponse.zones:type_name -> changewatch.v1.Zone
+	30, // 34: changewatch.v1.DiffRoutesResponse.watched:type_name -> changewatch.v1.Watched
+	25, // 35: changewatch.v1.PathFilter.labels:type_name -> changewatch.v1.PathFilter.LabelsEntry
+	26, // 36: changewatch.v1.PathFilter.vantage_point_labels:type_name -> changewatch.v1.PathFilter.VantagePointLabelsEntry
+	28, // 37: changewatch.v1.ListChangesRequest.since:type_name -> google.protobuf.Timestamp
+	28, // 38: changewatch.v1.ListChangesRequest.until:type_name -> google.protobuf.Timestamp
+	17, // 39: changewatch.v1.ListChangesRequest.filter:type_name -> changewatch.v1.PathFilter
+	28, // 40: changewatch.v1.ListChangesResponse.as_of:type_name -> google.protobuf.Timestamp
+	12, // 41: changewatch.v1.ListChangesResponse.changes:type_name -> changewatch.v1.Change
+	30, // 42: changewatch.v1.ListChangesResponse.watched:type_name -> changewatch.v1.Watched
+	4,  // 43: changewatch.v1.Record.route:type_name -> changewatch.v1.Route
+	20, // 44: changewatch.v1.ImportRequest.records:type_name -> changewatch.v1.Record
+	28, // 45: changewatch.v1.ImportResponse.as_of:type_name -> google.protobuf.Timestamp
+	27, // 46: changewatch.v1.ImportResponse.skipped:type_name -> changewatch.v1.ImportResponse.SkippedEntry
+	29, // 47: changewatch.v1.TraceRequest.packets:type_name -> changewatch.v1.Packets
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_route_proto_init() }
@@ -2268,15 +2359,15 @@ func file_changewatch_v1_route_proto_init() {
 	}
 	file_changewatch_v1_watched_proto_init()
 	file_changewatch_v1_watchlist_proto_init()
-	file_changewatch_v1_route_proto_msgTypes[9].OneofWrappers = []any{}
-	file_changewatch_v1_route_proto_msgTypes[11].OneofWrappers = []any{}
+	file_changewatch_v1_route_proto_msgTypes[10].OneofWrappers = []any{}
+	file_changewatch_v1_route_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_route_proto_rawDesc), len(file_changewatch_v1_route_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

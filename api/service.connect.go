@@ -88,6 +88,10 @@ const (
 	// ChangewatchListDestinationsProcedure is the fully-qualified name of the Changewatch's
 	// ListDestinations RPC.
 	ChangewatchListDestinationsProcedure = "/changewatch.v1.Changewatch/ListDestinations"
+	// ChangewatchSetTopologyProcedure is the fully-qualified name of the Changewatch's SetTopology RPC.
+	ChangewatchSetTopologyProcedure = "/changewatch.v1.Changewatch/SetTopology"
+	// ChangewatchGetTopologyProcedure is the fully-qualified name of the Changewatch's GetTopology RPC.
+	ChangewatchGetTopologyProcedure = "/changewatch.v1.Changewatch/GetTopology"
 	// ChangewatchSetWatchlistProcedure is the fully-qualified name of the Changewatch's SetWatchlist
 	// RPC.
 	ChangewatchSetWatchlistProcedure = "/changewatch.v1.Changewatch/SetWatchlist"
@@ -177,6 +181,8 @@ type ChangewatchClient interface {
 	UpdateDestinations(context.Context, *UpdateDestinationsRequest) (*Ack, error)
 	SyncDestinations(context.Context, *SyncDestinationsRequest) (*SyncDestinationsResponse, error)
 	ListDestinations(context.Context, *ListDestinationsRequest) (*ListDestinationsResponse, error)
+	SetTopology(context.Context, *SetTopologyRequest) (*Ack, error)
+	GetTopology(context.Context, *GetTopologyRequest) (*GetTopologyResponse, error)
 	SetWatchlist(context.Context, *SetWatchlistRequest) (*Ack, error)
 	ListWatchlist(context.Context, *ListWatchlistRequest) (*ListWatchlistResponse, error)
 	ListExclusions(context.Context, *ListExclusionsRequest) (*ListExclusionsResponse, error)
@@ -374,6 +380,19 @@ func NewChangewatchClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		setTopology: connect.NewClient[SetTopologyRequest, Ack](
+			httpClient,
+			baseURL+ChangewatchSetTopologyProcedure,
+			connect.WithSchema(changewatchMethods.ByName("SetTopology")),
+			connect.WithClientOptions(opts...),
+		),
+		getTopology: connect.NewClient[GetTopologyRequest, GetTopologyResponse](
+			httpClient,
+			baseURL+ChangewatchGetTopologyProcedure,
+			connect.WithSchema(changewatchMethods.ByName("GetTopology")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		setWatchlist: connect.NewClient[SetWatchlistRequest, Ack](
 			httpClient,
 			baseURL+ChangewatchSetWatchlistProcedure,
@@ -559,6 +578,8 @@ type changewatchClient struct {
 	updateDestinations  *connect.Client[UpdateDestinationsRequest, Ack]
 	syncDestinations    *connect.Client[SyncDestinationsRequest, SyncDestinationsResponse]
 	listDestinations    *connect.Client[ListDestinationsRequest, ListDestinationsResponse]
+	setTopology         *connect.Client[SetTopologyRequest, Ack]
+	getTopology         *connect.Client[GetTopologyRequest, GetTopologyResponse]
 	setWatchlist        *connect.Client[SetWatchlistRequest, Ack]
 	listWatchlist       *connect.Client[ListWatchlistRequest, ListWatchlistResponse]
 	listExclusions      *connect.Client[ListExclusionsRequest, ListExclusionsResponse]
@@ -783,6 +804,24 @@ func (c *changewatchClient) SyncDestinations(ctx context.Context, req *SyncDesti
 // ListDestinations calls changewatch.v1.Changewatch.ListDestinations.
 func (c *changewatchClient) ListDestinations(ctx context.Context, req *ListDestinationsRequest) (*ListDestinationsResponse, error) {
 	response, err := c.listDestinations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetTopology calls changewatch.v1.Changewatch.SetTopology.
+func (c *changewatchClient) SetTopology(ctx context.Context, req *SetTopologyRequest) (*Ack, error) {
+	response, err := c.setTopology.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetTopology calls changewatch.v1.Changewatch.GetTopology.
+func (c *changewatchClient) GetTopology(ctx context.Context, req *GetTopologyRequest) (*GetTopologyResponse, error) {
+	response, err := c.getTopology.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1030,6 +1069,8 @@ type ChangewatchHandler interface {
 	UpdateDestinations(context.Context, *UpdateDestinationsRequest) (*Ack, error)
 	SyncDestinations(context.Context, *SyncDestinationsRequest) (*SyncDestinationsResponse, error)
 	ListDestinations(context.Context, *ListDestinationsRequest) (*ListDestinationsResponse, error)
+	SetTopology(context.Context, *SetTopologyRequest) (*Ack, error)
+	GetTopology(context.Context, *GetTopologyRequest) (*GetTopologyResponse, error)
 	SetWatchlist(context.Context, *SetWatchlistRequest) (*Ack, error)
 	ListWatchlist(context.Context, *ListWatchlistRequest) (*ListWatchlistResponse, error)
 	ListExclusions(context.Context, *ListExclusionsRequest) (*ListExclusionsResponse, error)
@@ -1220,6 +1261,19 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 		ChangewatchListDestinationsProcedure,
 		svc.ListDestinations,
 		connect.WithSchema(changewatchMethods.ByName("ListDestinations")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchSetTopologyHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchSetTopologyProcedure,
+		svc.SetTopology,
+		connect.WithSchema(changewatchMethods.ByName("SetTopology")),
+		connect.WithHandlerOptions(opts...),
+	)
+	changewatchGetTopologyHandler := connect.NewUnaryHandlerSimple(
+		ChangewatchGetTopologyProcedure,
+		svc.GetTopology,
+		connect.WithSchema(changewatchMethods.ByName("GetTopology")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -1429,6 +1483,10 @@ func NewChangewatchHandler(svc ChangewatchHandler, opts ...connect.HandlerOption
 			changewatchSyncDestinationsHandler.ServeHTTP(w, r)
 		case ChangewatchListDestinationsProcedure:
 			changewatchListDestinationsHandler.ServeHTTP(w, r)
+		case ChangewatchSetTopologyProcedure:
+			changewatchSetTopologyHandler.ServeHTTP(w, r)
+		case ChangewatchGetTopologyProcedure:
+			changewatchGetTopologyHandler.ServeHTTP(w, r)
 		case ChangewatchSetWatchlistProcedure:
 			changewatchSetWatchlistHandler.ServeHTTP(w, r)
 		case ChangewatchListWatchlistProcedure:
@@ -1580,6 +1638,14 @@ func (UnimplementedChangewatchHandler) SyncDestinations(context.Context, *SyncDe
 
 func (UnimplementedChangewatchHandler) ListDestinations(context.Context, *ListDestinationsRequest) (*ListDestinationsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.ListDestinations is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) SetTopology(context.Context, *SetTopologyRequest) (*Ack, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.SetTopology is not implemented"))
+}
+
+func (UnimplementedChangewatchHandler) GetTopology(context.Context, *GetTopologyRequest) (*GetTopologyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("changewatch.v1.Changewatch.GetTopology is not implemented"))
 }
 
 func (UnimplementedChangewatchHandler) SetWatchlist(context.Context, *SetWatchlistRequest) (*Ack, error) {

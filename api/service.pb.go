@@ -24,7 +24,7 @@ var File_changewatch_v1_service_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a changewatch/v1/destination.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/impact.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1cchangewatch/v1/quality.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/summary.proto\x1a\x1echangewatch/v1/watchlist.proto2\xff\x1f\n" +
+	"\x1cchangewatch/v1/service.proto\x12\x0echangewatch.v1\x1a\x1cchangewatch/v1/cluster.proto\x1a changewatch/v1/destination.proto\x1a\x1achangewatch/v1/event.proto\x1a\x1bchangewatch/v1/impact.proto\x1a\x1cchangewatch/v1/network.proto\x1a\x1bchangewatch/v1/oncall.proto\x1a\x1cchangewatch/v1/quality.proto\x1a\x1achangewatch/v1/route.proto\x1a\x1cchangewatch/v1/summary.proto\x1a\x1dchangewatch/v1/topology.proto\x1a\x1echangewatch/v1/watchlist.proto2\xa4!\n" +
 	"\vChangewatch\x12U\n" +
 	"\tGetStatus\x12 .changewatch.v1.GetStatusRequest\x1a!.changewatch.v1.GetStatusResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
@@ -53,7 +53,9 @@ const file_changewatch_v1_service_proto_rawDesc = "" +
 	"\tSetPaused\x12 .changewatch.v1.SetPausedRequest\x1a\x13.changewatch.v1.Ack\x12T\n" +
 	"\x12UpdateDestinations\x12).changewatch.v1.UpdateDestinationsRequest\x1a\x13.changewatch.v1.Ack\x12e\n" +
 	"\x10SyncDestinations\x12'.changewatch.v1.SyncDestinationsRequest\x1a(.changewatch.v1.SyncDestinationsResponse\x12j\n" +
-	"\x10ListDestinations\x12'.changewatch.v1.ListDestinationsRequest\x1a(.changewatch.v1.ListDestinationsResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\x10ListDestinations\x12'.changewatch.v1.ListDestinationsRequest\x1a(.changewatch.v1.ListDestinationsResponse\"\x03\x90\x02\x01\x12F\n" +
+	"\vSetTopology\x12\".changewatch.v1.SetTopologyRequest\x1a\x13.changewatch.v1.Ack\x12[\n" +
+	"\vGetTopology\x12\".changewatch.v1.GetTopologyRequest\x1a#.changewatch.v1.GetTopologyResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\fSetWatchlist\x12#.changewatch.v1.SetWatchlistRequest\x1a\x13.changewatch.v1.Ack\x12a\n" +
 	"\rListWatchlist\x12$.changewatch.v1.ListWatchlistRequest\x1a%.changewatch.v1.ListWatchlistResponse\"\x03\x90\x02\x01\x12d\n" +
 	"\x0eListExclusions\x12%.changewatch.v1.ListExclusionsRequest\x1a&.changewatch.v1.ListExclusionsResponse\"\x03\x90\x02\x01\x12P\n" +
@@ -106,58 +108,61 @@ var file_changewatch_v1_service_proto_goTypes = []any{
 	(*UpdateDestinationsRequest)(nil),  // 18: changewatch.v1.UpdateDestinationsRequest
 	(*SyncDestinationsRequest)(nil),    // 19: changewatch.v1.SyncDestinationsRequest
 	(*ListDestinationsRequest)(nil),    // 20: changewatch.v1.ListDestinationsRequest
-	(*SetWatchlistRequest)(nil),        // 21: changewatch.v1.SetWatchlistRequest
-	(*ListWatchlistRequest)(nil),       // 22: changewatch.v1.ListWatchlistRequest
-	(*ListExclusionsRequest)(nil),      // 23: changewatch.v1.ListExclusionsRequest
-	(*UpdateExclusionsRequest)(nil),    // 24: changewatch.v1.UpdateExclusionsRequest
-	(*SetOriginsRequest)(nil),          // 25: changewatch.v1.SetOriginsRequest
-	(*DescribeEventRequest)(nil),       // 26: changewatch.v1.DescribeEventRequest
-	(*ListAlertsRequest)(nil),          // 27: changewatch.v1.ListAlertsRequest
-	(*ListWindowsRequest)(nil),         // 28: changewatch.v1.ListWindowsRequest
-	(*SetWindowRequest)(nil),           // 29: changewatch.v1.SetWindowRequest
-	(*EndWindowRequest)(nil),           // 30: changewatch.v1.EndWindowRequest
-	(*ListUnreturnedRequest)(nil),      // 31: changewatch.v1.ListUnreturnedRequest
-	(*ListInventoryRequest)(nil),       // 32: changewatch.v1.ListInventoryRequest
-	(*SetInventoryRequest)(nil),        // 33: changewatch.v1.SetInventoryRequest
-	(*ListNetworksRequest)(nil),        // 34: changewatch.v1.ListNetworksRequest
-	(*SetNetworksRequest)(nil),         // 35: changewatch.v1.SetNetworksRequest
-	(*GetSummaryRequest)(nil),          // 36: changewatch.v1.GetSummaryRequest
-	(*GetQualityRequest)(nil),          // 37: changewatch.v1.GetQualityRequest
-	(*GetImpactRequest)(nil),           // 38: changewatch.v1.GetImpactRequest
-	(*AddServerRequest)(nil),           // 39: changewatch.v1.AddServerRequest
-	(*RemoveServerRequest)(nil),        // 40: changewatch.v1.RemoveServerRequest
-	(*AcceptLossRequest)(nil),          // 41: changewatch.v1.AcceptLossRequest
-	(*SetShardsRequest)(nil),           // 42: changewatch.v1.SetShardsRequest
-	(*BackupRequest)(nil),              // 43: changewatch.v1.BackupRequest
-	(*GetStatusResponse)(nil),          // 44: changewatch.v1.GetStatusResponse
-	(*ListEventsResponse)(nil),         // 45: changewatch.v1.ListEventsResponse
-	(*GetEventResponse)(nil),           // 46: changewatch.v1.GetEventResponse
-	(*WatchEventsResponse)(nil),        // 47: changewatch.v1.WatchEventsResponse
-	(*ListPathsResponse)(nil),          // 48: changewatch.v1.ListPathsResponse
-	(*CountPathsResponse)(nil),         // 49: changewatch.v1.CountPathsResponse
-	(*MembershipUpdate)(nil),           // 50: changewatch.v1.MembershipUpdate
-	(*GetRouteResponse)(nil),           // 51: changewatch.v1.GetRouteResponse
-	(*GetHistoryResponse)(nil),         // 52: changewatch.v1.GetHistoryResponse
-	(*DiffRoutesResponse)(nil),         // 53: changewatch.v1.DiffRoutesResponse
-	(*ListChangesResponse)(nil),        // 54: changewatch.v1.ListChangesResponse
-	(*ExplainPathResponse)(nil),        // 55: changewatch.v1.ExplainPathResponse
-	(*Ack)(nil),                        // 56: changewatch.v1.Ack
-	(*ImportResponse)(nil),             // 57: changewatch.v1.ImportResponse
-	(*ListVantagePointsResponse)(nil),  // 58: changewatch.v1.ListVantagePointsResponse
-	(*SyncDestinationsResponse)(nil),   // 59: changewatch.v1.SyncDestinationsResponse
-	(*ListDestinationsResponse)(nil),   // 60: changewatch.v1.ListDestinationsResponse
-	(*ListWatchlistResponse)(nil),      // 61: changewatch.v1.ListWatchlistResponse
-	(*ListExclusionsResponse)(nil),     // 62: changewatch.v1.ListExclusionsResponse
-	(*Description)(nil),                // 63: changewatch.v1.Description
-	(*Report)(nil),                     // 64: changewatch.v1.Report
-	(*ListAlertsResponse)(nil),         // 65: changewatch.v1.ListAlertsResponse
-	(*ListWindowsResponse)(nil),        // 66: changewatch.v1.ListWindowsResponse
-	(*ListInventoryResponse)(nil),      // 67: changewatch.v1.ListInventoryResponse
-	(*ListNetworksResponse)(nil),       // 68: changewatch.v1.ListNetworksResponse
-	(*GetSummaryResponse)(nil),         // 69: changewatch.v1.GetSummaryResponse
-	(*GetQualityResponse)(nil),         // 70: changewatch.v1.GetQualityResponse
-	(*GetImpactResponse)(nil),          // 71: changewatch.v1.GetImpactResponse
-	(*BackupChunk)(nil),                // 72: changewatch.v1.BackupChunk
+	(*SetTopologyRequest)(nil),         // 21: changewatch.v1.SetTopologyRequest
+	(*GetTopologyRequest)(nil),         // 22: changewatch.v1.GetTopologyRequest
+	(*SetWatchlistRequest)(nil),        // 23: changewatch.v1.SetWatchlistRequest
+	(*ListWatchlistRequest)(nil),       // 24: changewatch.v1.ListWatchlistRequest
+	(*ListExclusionsRequest)(nil),      // 25: changewatch.v1.ListExclusionsRequest
+	(*UpdateExclusionsRequest)(nil),    // 26: changewatch.v1.UpdateExclusionsRequest
+	(*SetOriginsRequest)(nil),          // 27: changewatch.v1.SetOriginsRequest
+	(*DescribeEventRequest)(nil),       // 28: changewatch.v1.DescribeEventRequest
+	(*ListAlertsRequest)(nil),          // 29: changewatch.v1.ListAlertsRequest
+	(*ListWindowsRequest)(nil),         // 30: changewatch.v1.ListWindowsRequest
+	(*SetWindowRequest)(nil),           // 31: changewatch.v1.SetWindowRequest
+	(*EndWindowRequest)(nil),           // 32: changewatch.v1.EndWindowRequest
+	(*ListUnreturnedRequest)(nil),      // 33: changewatch.v1.ListUnreturnedRequest
+	(*ListInventoryRequest)(nil),       // 34: changewatch.v1.ListInventoryRequest
+	(*SetInventoryRequest)(nil),        // 35: changewatch.v1.SetInventoryRequest
+	(*ListNetworksRequest)(nil),        // 36: changewatch.v1.ListNetworksRequest
+	(*SetNetworksRequest)(nil),         // 37: changewatch.v1.SetNetworksRequest
+	(*GetSummaryRequest)(nil),          // 38: changewatch.v1.GetSummaryRequest
+	(*GetQualityRequest)(nil),          // 39: changewatch.v1.GetQualityRequest
+	(*GetImpactRequest)(nil),           // 40: changewatch.v1.GetImpactRequest
+	(*AddServerRequest)(nil),           // 41: changewatch.v1.AddServerRequest
+	(*RemoveServerRequest)(nil),        // 42: changewatch.v1.RemoveServerRequest
+	(*AcceptLossRequest)(nil),          // 43: changewatch.v1.AcceptLossRequest
+	(*SetShardsRequest)(nil),           // 44: changewatch.v1.SetShardsRequest
+	(*BackupRequest)(nil),              // 45: changewatch.v1.BackupRequest
+	(*GetStatusResponse)(nil),          // 46: changewatch.v1.GetStatusResponse
+	(*ListEventsResponse)(nil),         // 47: changewatch.v1.ListEventsResponse
+	(*GetEventResponse)(nil),           // 48: changewatch.v1.GetEventResponse
+	(*WatchEventsResponse)(nil),        // 49: changewatch.v1.WatchEventsResponse
+	(*ListPathsResponse)(nil),          // 50: changewatch.v1.ListPathsResponse
+	(*CountPathsResponse)(nil),         // 51: changewatch.v1.CountPathsResponse
+	(*MembershipUpdate)(nil),           // 52: changewatch.v1.MembershipUpdate
+	(*GetRouteResponse)(nil),           // 53: changewatch.v1.GetRouteResponse
+	(*GetHistoryResponse)(nil),         // 54: changewatch.v1.GetHistoryResponse
+	(*DiffRoutesResponse)(nil),         // 55: changewatch.v1.DiffRoutesResponse
+	(*ListChangesResponse)(nil),        // 56: changewatch.v1.ListChangesResponse
+	(*ExplainPathResponse)(nil),        // 57: changewatch.v1.ExplainPathResponse
+	(*Ack)(nil),                        // 58: changewatch.v1.Ack
+	(*ImportResponse)(nil),             // 59: changewatch.v1.ImportResponse
+	(*ListVantagePointsResponse)(nil),  // 60: changewatch.v1.ListVantagePointsResponse
+	(*SyncDestinationsResponse)(nil),   // 61: changewatch.v1.SyncDestinationsResponse
+	(*ListDestinationsResponse)(nil),   // 62: changewatch.v1.ListDestinationsResponse
+	(*GetTopologyResponse)(nil),        // 63: changewatch.v1.GetTopologyResponse
+	(*ListWatchlistResponse)(nil),      // 64: changewatch.v1.ListWatchlistResponse
+	(*ListExclusionsResponse)(nil),     // 65: changewatch.v1.ListExclusionsResponse
+	(*Description)(nil),                // 66: changewatch.v1.Description
+	(*Report)(nil),                     // 67: changewatch.v1.Report
+	(*ListAlertsResponse)(nil),         // 68: changewatch.v1.ListAlertsResponse
+	(*ListWindowsResponse)(nil),        // 69: changewatch.v1.ListWindowsResponse
+	(*ListInventoryResponse)(nil),      // 70: changewatch.v1.ListInventoryResponse
+	(*ListNetworksResponse)(nil),       // 71: changewatch.v1.ListNetworksResponse
+	(*GetSummaryResponse)(nil),         // 72: changewatch.v1.GetSummaryResponse
+	(*GetQualityResponse)(nil),         // 73: changewatch.v1.GetQualityResponse
+	(*GetImpactResponse)(nil),          // 74: changewatch.v1.GetImpactResponse
+	(*BackupChunk)(nil),                // 75: changewatch.v1.BackupChunk
 }
 var file_changewatch_v1_service_proto_depIdxs = []int32{
 	0,  // 0: changewatch.v1.Changewatch.GetStatus:input_type -> changewatch.v1.GetStatusRequest
@@ -184,80 +189,84 @@ var file_changewatch_v1_service_proto_depIdxs = []int32{
 	18, // 21: changewatch.v1.Changewatch.UpdateDestinations:input_type -> changewatch.v1.UpdateDestinationsRequest
 	19, // 22: changewatch.v1.Changewatch.SyncDestinations:input_type -> changewatch.v1.SyncDestinationsRequest
 	20, // 23: changewatch.v1.Changewatch.ListDestinations:input_type -> changewatch.v1.ListDestinationsRequest
-	21, // 24: changewatch.v1.Changewatch.SetWatchlist:input_type -> changewatch.v1.SetWatchlistRequest
-	22, // 25: changewatch.v1.Changewatch.ListWatchlist:input_type -> changewatch.v1.ListWatchlistRequest
-	23, // 26: changewatch.v1.Changewatch.ListExclusions:input_type -> changewatch.v1.ListExclusionsRequest
-	24, // 27: changewatch.v1.Changewatch.UpdateExclusions:input_type -> changewatch.v1.UpdateExclusionsRequest
-	25, // 28: changewatch.v1.Changewatch.SetOrigins:input_type -> changewatch.v1.SetOriginsRequest
-	26, // 29: changewatch.v1.Changewatch.DescribeEvent:input_type -> changewatch.v1.DescribeEventRequest
-	26, // 30: changewatch.v1.Changewatch.GetReport:input_type -> changewatch.v1.DescribeEventRequest
-	27, // 31: changewatch.v1.Changewatch.ListAlerts:input_type -> changewatch.v1.ListAlertsRequest
-	28, // 32: changewatch.v1.Changewatch.ListWindows:input_type -> changewatch.v1.ListWindowsRequest
-	29, // 33: changewatch.v1.Changewatch.SetWindow:input_type -> changewatch.v1.SetWindowRequest
-	30, // 34: changewatch.v1.Changewatch.EndWindow:input_type -> changewatch.v1.EndWindowRequest
-	31, // 35: changewatch.v1.Changewatch.ListUnreturned:input_type -> changewatch.v1.ListUnreturnedRequest
-	32, // 36: changewatch.v1.Changewatch.ListInventory:input_type -> changewatch.v1.ListInventoryRequest
-	33, // 37: changewatch.v1.Changewatch.SetInventory:input_type -> changewatch.v1.SetInventoryRequest
-	34, // 38: changewatch.v1.Changewatch.ListNetworks:input_type -> changewatch.v1.ListNetworksRequest
-	35, // 39: changewatch.v1.Changewatch.SetNetworks:input_type -> changewatch.v1.SetNetworksRequest
-	36, // 40: changewatch.v1.Changewatch.GetSummary:input_type -> changewatch.v1.GetSummaryRequest
-	37, // 41: changewatch.v1.Changewatch.GetQuality:input_type -> changewatch.v1.GetQualityRequest
-	38, // 42: changewatch.v1.Changewatch.GetImpact:input_type -> changewatch.v1.GetImpactRequest
-	39, // 43: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
-	40, // 44: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
-	41, // 45: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
-	42, // 46: changewatch.v1.Changewatch.SetShards:input_type -> changewatch.v1.SetShardsRequest
-	43, // 47: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
-	44, // 48: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
-	45, // 49: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
-	46, // 50: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
-	47, // 51: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
-	48, // 52: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
-	48, // 53: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
-	49, // 54: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
-	50, // 55: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
-	50, // 56: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
-	51, // 57: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
-	52, // 58: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
-	53, // 59: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
-	54, // 60: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
-	55, // 61: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
-	51, // 62: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
-	56, // 63: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
-	57, // 64: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
-	58, // 65: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
-	56, // 66: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
-	56, // 67: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
-	56, // 68: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
-	56, // 69: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
-	59, // 70: changewatch.v1.Changewatch.SyncDestinations:output_type -> changewatch.v1.SyncDestinationsResponse
-	60, // 71: changewatch.v1.Changewatch.ListDestinations:output_type -> changewatch.v1.ListDestinationsResponse
-	56, // 72: changewatch.v1.Changewatch.SetWatchlist:output_type -> changewatch.v1.Ack
-	61, // 73: changewatch.v1.Changewatch.ListWatchlist:output_type -> changewatch.v1.ListWatchlistResponse
-	62, // 74: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
-	56, // 75: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
-	56, // 76: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
-	63, // 77: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
-	64, // 78: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
-	65, // 79: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
-	66, // 80: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
-	56, // 81: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
-	56, // 82: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
-	48, // 83: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
-	67, // 84: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
-	56, // 85: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
-	68, // 86: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
-	56, // 87: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
-	69, // 88: changewatch.v1.Changewatch.GetSummary:output_type -> changewatch.v1.GetSummaryResponse
-	70, // 89: changewatch.v1.Changewatch.GetQuality:output_type -> changewatch.v1.GetQualityResponse
-	71, // 90: changewatch.v1.Changewatch.GetImpact:output_type -> changewatch.v1.GetImpactResponse
-	56, // 91: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
-	56, // 92: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
-	56, // 93: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
-	56, // 94: changewatch.v1.Changewatch.SetShards:output_type -> changewatch.v1.Ack
-	72, // 95: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
-	48, // [48:96] is the sub-list for method output_type
-	0,  // [0:48] is the sub-list for method input_type
+	21, // 24: changewatch.v1.Changewatch.SetTopology:input_type -> changewatch.v1.SetTopologyRequest
+	22, // 25: changewatch.v1.Changewatch.GetTopology:input_type -> changewatch.v1.GetTopologyRequest
+	23, // 26: changewatch.v1.Changewatch.SetWatchlist:input_type -> changewatch.v1.SetWatchlistRequest
+	24, // 27: changewatch.v1.Changewatch.ListWatchlist:input_type -> changewatch.v1.ListWatchlistRequest
+	25, // 28: changewatch.v1.Changewatch.ListExclusions:input_type -> changewatch.v1.ListExclusionsRequest
+	26, // 29: changewatch.v1.Changewatch.UpdateExclusions:input_type -> changewatch.v1.UpdateExclusionsRequest
+	27, // 30: changewatch.v1.Changewatch.SetOrigins:input_type -> changewatch.v1.SetOriginsRequest
+	28, // 31: changewatch.v1.Changewatch.DescribeEvent:input_type -> changewatch.v1.DescribeEventRequest
+	28, // 32: changewatch.v1.Changewatch.GetReport:input_type -> changewatch.v1.DescribeEventRequest
+	29, // 33: changewatch.v1.Changewatch.ListAlerts:input_type -> changewatch.v1.ListAlertsRequest
+	30, // 34: changewatch.v1.Changewatch.ListWindows:input_type -> changewatch.v1.ListWindowsRequest
+	31, // 35: changewatch.v1.Changewatch.SetWindow:input_type -> changewatch.v1.SetWindowRequest
+	32, // 36: changewatch.v1.Changewatch.EndWindow:input_type -> changewatch.v1.EndWindowRequest
+	33, // 37: changewatch.v1.Changewatch.ListUnreturned:input_type -> changewatch.v1.ListUnreturnedRequest
+	34, // 38: changewatch.v1.Changewatch.ListInventory:input_type -> changewatch.v1.ListInventoryRequest
+	35, // 39: changewatch.v1.Changewatch.SetInventory:input_type -> changewatch.v1.SetInventoryRequest
+	36, // 40: changewatch.v1.Changewatch.ListNetworks:input_type -> changewatch.v1.ListNetworksRequest
+	37, // 41: changewatch.v1.Changewatch.SetNetworks:input_type -> changewatch.v1.SetNetworksRequest
+	38, // 42: changewatch.v1.Changewatch.GetSummary:input_type -> changewatch.v1.GetSummaryRequest
+	39, // 43: changewatch.v1.Changewatch.GetQuality:input_type -> changewatch.v1.GetQualityRequest
+	40, // 44: changewatch.v1.Changewatch.GetImpact:input_type -> changewatch.v1.GetImpactRequest
+	41, // 45: changewatch.v1.Changewatch.AddServer:input_type -> changewatch.v1.AddServerRequest
+	42, // 46: changewatch.v1.Changewatch.RemoveServer:input_type -> changewatch.v1.RemoveServerRequest
+	43, // 47: changewatch.v1.Changewatch.AcceptLoss:input_type -> changewatch.v1.AcceptLossRequest
+	44, // 48: changewatch.v1.Changewatch.SetShards:input_type -> changewatch.v1.SetShardsRequest
+	45, // 49: changewatch.v1.Changewatch.Backup:input_type -> changewatch.v1.BackupRequest
+	46, // 50: changewatch.v1.Changewatch.GetStatus:output_type -> changewatch.v1.GetStatusResponse
+	47, // 51: changewatch.v1.Changewatch.ListEvents:output_type -> changewatch.v1.ListEventsResponse
+	48, // 52: changewatch.v1.Changewatch.GetEvent:output_type -> changewatch.v1.GetEventResponse
+	49, // 53: changewatch.v1.Changewatch.WatchEvents:output_type -> changewatch.v1.WatchEventsResponse
+	50, // 54: changewatch.v1.Changewatch.ListPaths:output_type -> changewatch.v1.ListPathsResponse
+	50, // 55: changewatch.v1.Changewatch.StreamPaths:output_type -> changewatch.v1.ListPathsResponse
+	51, // 56: changewatch.v1.Changewatch.CountPaths:output_type -> changewatch.v1.CountPathsResponse
+	52, // 57: changewatch.v1.Changewatch.GetMembership:output_type -> changewatch.v1.MembershipUpdate
+	52, // 58: changewatch.v1.Changewatch.FollowMembership:output_type -> changewatch.v1.MembershipUpdate
+	53, // 59: changewatch.v1.Changewatch.GetRoute:output_type -> changewatch.v1.GetRouteResponse
+	54, // 60: changewatch.v1.Changewatch.GetHistory:output_type -> changewatch.v1.GetHistoryResponse
+	55, // 61: changewatch.v1.Changewatch.DiffRoutes:output_type -> changewatch.v1.DiffRoutesResponse
+	56, // 62: changewatch.v1.Changewatch.ListChanges:output_type -> changewatch.v1.ListChangesResponse
+	57, // 63: changewatch.v1.Changewatch.ExplainPath:output_type -> changewatch.v1.ExplainPathResponse
+	53, // 64: changewatch.v1.Changewatch.Trace:output_type -> changewatch.v1.GetRouteResponse
+	58, // 65: changewatch.v1.Changewatch.Hint:output_type -> changewatch.v1.Ack
+	59, // 66: changewatch.v1.Changewatch.Import:output_type -> changewatch.v1.ImportResponse
+	60, // 67: changewatch.v1.Changewatch.ListVantagePoints:output_type -> changewatch.v1.ListVantagePointsResponse
+	58, // 68: changewatch.v1.Changewatch.SetVantagePoints:output_type -> changewatch.v1.Ack
+	58, // 69: changewatch.v1.Changewatch.RemoveVantagePoints:output_type -> changewatch.v1.Ack
+	58, // 70: changewatch.v1.Changewatch.SetPaused:output_type -> changewatch.v1.Ack
+	58, // 71: changewatch.v1.Changewatch.UpdateDestinations:output_type -> changewatch.v1.Ack
+	61, // 72: changewatch.v1.Changewatch.SyncDestinations:output_type -> changewatch.v1.SyncDestinationsResponse
+	62, // 73: changewatch.v1.Changewatch.ListDestinations:output_type -> changewatch.v1.ListDestinationsResponse
+	58, // 74: changewatch.v1.Changewatch.SetTopology:output_type -> changewatch.v1.Ack
+	63, // 75: changewatch.v1.Changewatch.GetTopology:output_type -> changewatch.v1.GetTopologyResponse
+	58, // 76: changewatch.v1.Changewatch.SetWatchlist:output_type -> changewatch.v1.Ack
+	64, // 77: changewatch.v1.Changewatch.ListWatchlist:output_type -> changewatch.v1.ListWatchlistResponse
+	65, // 78: changewatch.v1.Changewatch.ListExclusions:output_type -> changewatch.v1.ListExclusionsResponse
+	58, // 79: changewatch.v1.Changewatch.UpdateExclusions:output_type -> changewatch.v1.Ack
+	58, // 80: changewatch.v1.Changewatch.SetOrigins:output_type -> changewatch.v1.Ack
+	66, // 81: changewatch.v1.Changewatch.DescribeEvent:output_type -> changewatch.v1.Description
+	67, // 82: changewatch.v1.Changewatch.GetReport:output_type -> changewatch.v1.Report
+	68, // 83: changewatch.v1.Changewatch.ListAlerts:output_type -> changewatch.v1.ListAlertsResponse
+	69, // 84: changewatch.v1.Changewatch.ListWindows:output_type -> changewatch.v1.ListWindowsResponse
+	58, // 85: changewatch.v1.Changewatch.SetWindow:output_type -> changewatch.v1.Ack
+	58, // 86: changewatch.v1.Changewatch.EndWindow:output_type -> changewatch.v1.Ack
+	50, // 87: changewatch.v1.Changewatch.ListUnreturned:output_type -> changewatch.v1.ListPathsResponse
+	70, // 88: changewatch.v1.Changewatch.ListInventory:output_type -> changewatch.v1.ListInventoryResponse
+	58, // 89: changewatch.v1.Changewatch.SetInventory:output_type -> changewatch.v1.Ack
+	71, // 90: changewatch.v1.Changewatch.ListNetworks:output_type -> changewatch.v1.ListNetworksResponse
+	58, // 91: changewatch.v1.Changewatch.SetNetworks:output_type -> changewatch.v1.Ack
+	72, // 92: changewatch.v1.Changewatch.GetSummary:output_type -> changewatch.v1.GetSummaryResponse
+	73, // 93: changewatch.v1.Changewatch.GetQuality:output_type -> changewatch.v1.GetQualityResponse
+	74, // 94: changewatch.v1.Changewatch.GetImpact:output_type -> changewatch.v1.GetImpactResponse
+	58, // 95: changewatch.v1.Changewatch.AddServer:output_type -> changewatch.v1.Ack
+	58, // 96: changewatch.v1.Changewatch.RemoveServer:output_type -> changewatch.v1.Ack
+	58, // 97: changewatch.v1.Changewatch.AcceptLoss:output_type -> changewatch.v1.Ack
+	58, // 98: changewatch.v1.Changewatch.SetShards:output_type -> changewatch.v1.Ack
+	75, // 99: changewatch.v1.Changewatch.Backup:output_type -> changewatch.v1.BackupChunk
+	50, // [50:100] is the sub-list for method output_type
+	0,  // [0:50] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -277,6 +286,7 @@ func file_changewatch_v1_service_proto_init() {
 	file_changewatch_v1_quality_proto_init()
 	file_changewatch_v1_route_proto_init()
 	file_changewatch_v1_summary_proto_init()
+	file_changewatch_v1_topology_proto_init()
 	file_changewatch_v1_watchlist_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

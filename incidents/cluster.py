@@ -23,6 +23,8 @@ server:
   bmp_sources: [10.99.0.0/24]
   syslog_listen: {SERVER}:{network.SYSLOG_PORT}
   syslog_sources: [10.99.0.0/24]
+  bgpls_listen: {SERVER}:{network.BGPLS_PORT}
+  bgpls_sources: [10.99.0.0/24]
 """
 ALERTS = f"""
 alerts:

@@ -30,7 +30,7 @@ ANNOUNCES = {"far": range(200), "cust": range(200, 220)}
 SILENT = range(180, 200)  # their targets never answer
 SAMPLE = (0, 179, 219)
 SERVER = "10.99.0.1"  # on a management network, which no incident touches
-BMP_PORT, SYSLOG_PORT = 11019, 5514
+BMP_PORT, SYSLOG_PORT, BGPLS_PORT = 11019, 5514, 10179
 
 
 def target(net: int) -> str:
@@ -155,20 +155,23 @@ def _start_router(router: str) -> None:
     vtysh(router, "configure terminal", *_ospf(router), *_bgp(router))
 
 
-def _router_id(router: str) -> str:
+def router_id(router: str) -> str:
     return f"1.0.0.{ROUTERS.index(router) + 1}"
+
+
+def cost(a: str, b: str) -> int:
+    return 20 if {a, b} in ({"pe1", "p2"}, {"pe2", "p2"}) else 10
 
 
 def _ospf(router: str) -> list[str]:
     if router not in OURS:
         return []
     # The interfaces come last. A hello sent before the router has its id leaves a second neighbour on the link.
-    lines = ["router ospf", f"ospf router-id {_router_id(router)}", "log-adjacency-changes",
+    lines = ["router ospf", f"ospf router-id {router_id(router)}", "log-adjacency-changes",
              "timers throttle lsa all 0", "timers lsa min-arrival 0",  # or an update can come 10 s late
              *["default-information originate always"] * (router == "br1"), "exit"]
     for n in (n for n in neighbours(router) if n in OURS + VPS):
-        cost = 20 if {router, n} in ({"pe1", "p2"}, {"pe2", "p2"}) else 10
-        lines += [f"interface to-{n}", "ip ospf network point-to-point", f"ip ospf cost {cost}",
+        lines += [f"interface to-{n}", "ip ospf network point-to-point", f"ip ospf cost {cost(router, n)}",
                   # Faults are seen by loss of carrier. A short dead interval would add others on a busy machine.
                   "ip ospf hello-interval 1", "ip ospf dead-interval 120", "ip ospf area 0", "exit"]
     return lines
@@ -178,7 +181,7 @@ def _bgp(router: str) -> list[str]:
     if router not in ASN:
         return []
     sessions = {ADDRESS[n, router]: n for n in neighbours(router) if n in ASN}
-    lines = [f"router bgp {ASN[router]}", f"bgp router-id {_router_id(router)}", "bgp log-neighbor-changes",
+    lines = [f"router bgp {ASN[router]}", f"bgp router-id {router_id(router)}", "bgp log-neighbor-changes",
              "no bgp ebgp-requires-policy", "no bgp network import-check"]
     for address, n in sessions.items():
         lines += [f"neighbor {address} remote-as {ASN[n]}", f"neighbor {address} timers connect 2"]

@@ -79,6 +79,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [One prober at a time, and one clock](lease-and-clock.md)
 - [Paths that are exposed to another branch's fault](exposed.md)
 - [The watchlist](watchlist.md)
+- [Routers that traces do not show](hidden-cores.md)
 - [A prober that has no planner](watching-on.md)
 - [Not looking is never an all-clear](not-looking.md)
 - [A target for each prefix](targets.md)

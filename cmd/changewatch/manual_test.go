@@ -22,7 +22,12 @@ func TestTheExamplesInTheManualRun(t *testing.T) {
 		out, err := cmd.CombinedOutput()
 		return string(out), err
 	}
+	ospf, err := os.ReadFile("../../internal/igp/frr/testdata/ospf-whole.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
 	for name, text := range map[string]string{
+		"ospf.txt":      string(ospf),
 		"customers.csv": "address,customer\n203.0.113.1,acme\n", "old.txt": "203.0.113.200\n",
 		"inventory.csv": "192.0.2.1,core1,et-0/0/1,fra\n", "routeviews-rv2.pfx2as.gz": "203.0.113.0\t24\t64500\n",
 		"networks.csv":      blocks(readDoc(t, "own-network.md"), "csv")[0],

@@ -57,6 +57,8 @@ type serverCmd struct {
 	BMPSources    []string `group:"Router feeds" name:"bmp-sources" help:"The addresses or prefixes that may send BMP." placeholder:"PREFIX"`
 	SyslogListen  string   `group:"Router feeds" help:"Take syslog from routers at this address, over UDP and TCP." placeholder:"HOST:PORT"`
 	SyslogSources []string `group:"Router feeds" help:"The addresses or prefixes that may send syslog." placeholder:"PREFIX"`
+	BGPLSListen   string   `group:"Router feeds" name:"bgpls-listen" help:"Take the IGP's topology by BGP-LS at this address." placeholder:"HOST:PORT"`
+	BGPLSSources  []string `group:"Router feeds" name:"bgpls-sources" help:"The addresses or prefixes that may send BGP-LS." placeholder:"PREFIX"`
 	logFlags
 }
 
@@ -68,6 +70,7 @@ func (c *serverCmd) serverConfig() server.Config {
 	cfg.PageCert, cfg.PageKey, cfg.Alerts = c.PageCert, c.PageKey, c.file.Alerts
 	cfg.Feeds.BMP = feed.Inlet{Listen: c.BMPListen, Sources: c.BMPSources}
 	cfg.Feeds.Syslog = feed.Inlet{Listen: c.SyslogListen, Sources: c.SyslogSources}
+	cfg.Feeds.BGPLS = feed.Inlet{Listen: c.BGPLSListen, Sources: c.BGPLSSources}
 	return cfg
 }
 

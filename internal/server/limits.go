@@ -99,6 +99,7 @@ func newLimits() limits {
 		api.ChangewatchImportProcedure:             bulk,
 		api.ChangewatchUpdateDestinationsProcedure: bulk,
 		api.ChangewatchSetInventoryProcedure:       bulk,
+		api.ChangewatchSetTopologyProcedure:        bulk,
 		api.ChangewatchSetNetworksProcedure:        bulk,
 		api.ChangewatchSyncDestinationsProcedure:   syncs,
 		api.ChangewatchSetOriginsProcedure:         bulk,

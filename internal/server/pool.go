@@ -76,6 +76,7 @@ func (s *Server) runPool(t *term) error {
 		}
 		r.Catalog(p.Brief)
 		e := cmp.Or(p.Decide(r.Now()), &catalog.Entry{Now: r.Now()})
+		r.Catalog(func(c *catalog.State) { p.Rule(c, e.Now, e) })
 		var counted bool
 		if r.Catalog(func(c *catalog.State) { counted = adder.Add(c, e) }); counted || len(e.Events) > 0 {
 			if err := log(e); err != nil {

@@ -201,6 +201,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(s.replicas.onceTimed(work, func(ctx context.Context) { s.Gauge(ctx, s) }))
 	workers.Go(func() { s.respellPeers(work) })
 	workers.Go(func() { s.feeds.Run(work) })
+	workers.Go(func() { s.feeds.RunBGPLS(work, s.cfg.Advertise, s) })
 	workers.Go(func() { s.door.Run(work) })
 
 	web, served := httpServer(work, s.cfg, withGrownStack(s.guarded(s.mux))), make(chan error, 1)

@@ -186,6 +186,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 	vps := s.vantagePoints(v)
 	v.summarise(vps, res)
 	s.describeWatchlist(ctx, vps, res)
+	s.describeTopology(res)
 	return res, nil
 }
 

@@ -42,7 +42,7 @@ function milestones(d: Description): [Timestamp, string][] {
         [r.beganAt, `Round ${r.number} begins.`],
         [r.closedAt, `Round ${r.number} ends${toll(r)}.`],
       ]),
-    [e.beganAt, lastRound(e) > 1 ? `A probe shows the first sign of round ${e.round}.` : "A probe shows the first sign."],
+    [e.beganAt, `${e.fromIgp ? "The IGP" : "A probe"} shows the first sign${lastRound(e) > 1 ? ` of round ${e.round}` : ""}.`],
     [e.openedAt, "The event is opened."],
     [reached((p) => p.reported, 0.99), `99% of its ${number(paths)} paths are found.`],
     [reached((p) => p.verified, 0.5), "Half of them are verified by a probe."],

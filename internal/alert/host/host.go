@@ -11,6 +11,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/igp"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/route/border"
@@ -57,6 +58,10 @@ type Host interface {
 	Crossing(context.Context, border.Place, func(*api.Cause) bool, *api.GetImpactRequest) (*api.GetImpactResponse, error)
 	// CountSteps returns how many paths come to some hops by each step. It must wait for an upgrade's end.
 	CountSteps(ctx context.Context, hops []route.Addr) (map[route.Step]int, error)
+	// CountCurrent estimates how many current routes take some steps, and names one of those.
+	CountCurrent(context.Context, route.Crossings) (paths int, example route.Step, err error)
+	// Submit has the pool rule on a docket, if this server runs that.
+	Submit(*igp.Docket)
 	// Silent returns the shards that cannot be read now, and Without a Host whose answers lack their paths.
 	Silent(context.Context) []int
 	Without(shards []int) Host

@@ -208,7 +208,7 @@ func (d *Assessor) effectOf(sample digest.Sample, res *api.GetEventResponse) *ap
 	if x.Unreachable > 0 && x.Unreachable < x.Paths {
 		x.Hit = sample.CutOff(x.Paths, d.directory())
 	}
-	if c := res.GetEvent().GetCause(); c.GetKind() == api.CauseKind_CAUSE_KIND_ROUTER && !c.GetSure() && len(c.GetEnds()) > 0 && x.Unreachable > 0 {
+	if c := res.GetEvent().GetCause(); c.GetKind() == api.CauseKind_CAUSE_KIND_ROUTER && !c.GetSure() && !c.GetHidden() && len(c.GetEnds()) > 0 && x.Unreachable > 0 {
 		inv := d.Annotator().Inventory // without which a router's other addresses are not known
 		if router := inv.Ports[inventory.AddrOf(c.GetEnds()[0])].Router; router != "" {
 			if off := sample.Avoiding(x.Paths, inv.Own(router)); off > x.Paths/10 {

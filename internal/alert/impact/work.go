@@ -13,7 +13,6 @@ import (
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/alert/inventory"
-	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -31,11 +30,12 @@ func (d *Assessor) GetImpact(ctx context.Context, req *api.GetImpactRequest) (*a
 	}
 	notes := d.Annotator()
 	place, err := d.placeOfWork(ctx, notes.Territory, req)
+	core, err := d.lookInside(ctx, notes.Inventory, req, &place, err)
 	if err != nil {
 		return nil, err
 	}
 	private := slices.IndexFunc(place.Hops, route.Addr.Local)
-	if private >= 0 && req.GetFilter().GetVantagePoint() == "" && !slices.ContainsFunc(place.Hops, notes.Inventory.Listed) {
+	if private >= 0 && req.GetFilter().GetVantagePoint() == "" && !core.mapped && !slices.ContainsFunc(place.Hops, notes.Inventory.Listed) {
 		return nil, host.Refuse(connect.CodeInvalidArgument, "%s is a private address, and may be another router at each vantage point: name one", place.Hops[private])
 	}
 	res, err := d.Host.Crossing(ctx, place, atWork(notes.Territory, place, req), req)
@@ -57,27 +57,8 @@ func (d *Assessor) GetImpact(ctx context.Context, req *api.GetImpactRequest) (*a
 	if private >= 0 && req.GetFilter().GetVantagePoint() == "" {
 		res.Warnings = append(res.Warnings, fmt.Sprintf("Its private addresses, such as %s, are taken to be its own at every vantage point.", place.Hops[private]))
 	}
-	unseen := 0
-	if place.Neighbour == 0 && !slices.ContainsFunc(place.Hops, func(hop route.Addr) bool { return !notes.Inventory.Listed(hop) }) {
-		unseen, err = d.Unseen(ctx, notes.Inventory)
-	}
-	allowFor(res, unseen)
-	return res, err
-}
-
-// allowFor says what a count is worth, if so many paths cross hidden routers of the network that its place is in.
-func allowFor(res *api.GetImpactResponse, unseen int) {
-	switch {
-	case res.GetCannotTell():
-		res.Warnings = append(res.Warnings, "No route has ever shown it. It may be idle, or be hidden in a tunnel and carry any number of paths.")
-	case unseen > 0:
-		res.Warnings = append(res.Warnings, fmt.Sprintf("Paths that cross routers of yours which traces do not show, and so may cross it unseen: %s.", show.Number(unseen)))
-		if res.GetPaths() == 0 {
-			res.CannotTell = new(true)
-		}
-	case res.GetPaths() == 0:
-		res.Warnings = append(res.Warnings, "No route shows it now. It may still carry traffic that no tracked path takes, or be hidden in a tunnel.")
-	}
+	core.allowFor(res)
+	return res, nil
 }
 
 // atWork returns a test of whether a cause is at the place of some work.

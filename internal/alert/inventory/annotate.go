@@ -4,6 +4,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/igp"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
@@ -13,6 +14,8 @@ type Annotator struct {
 	Territory
 	alerts    *alert.State
 	Headlines bool
+	// topology names the hidden routers that the inventory lacks. It may be nil.
+	topology *igp.Map
 }
 
 // Annotator leaves out what it cannot decode. The calls that are about those settings report the failure.
@@ -25,6 +28,7 @@ func (d *Book) Annotator() (a Annotator) {
 	a.Inventory, _ = d.inventory.Of(names, decodeInventory)
 	a.alerts = d.PeekAlerts()
 	a.diverted = a.alerts.Diverted()
+	a.topology = d.PeekIGP().Map
 	return a
 }
 
@@ -93,7 +97,7 @@ func (a Annotator) Cause(c *api.Cause) {
 			ends[0].Address, ends[0].RouterOnly = exit.String(), false
 		}
 	}
-	if HasPort(c) && a.Inventory.Loopback(AddrOf(ends[len(ends)-1])) {
+	if HasPort(c) && !c.GetHidden() && a.Inventory.Loopback(AddrOf(ends[len(ends)-1])) {
 		c.Sure = false // its router answers alike by every link, so all of them may have failed
 	}
 	for _, end := range ends {
@@ -103,6 +107,9 @@ func (a Annotator) Cause(c *api.Cause) {
 		}
 		if p.Router != "" || !end.GetRouterOnly() {
 			end.Name = p.String()
+		}
+		if end.GetName() == "" && c.GetHidden() && a.topology != nil {
+			end.Name = a.topology.NameOf(AddrOf(end))
 		}
 	}
 }

@@ -29,6 +29,7 @@ type Book struct {
 	inventory  host.Decoded[Table]
 	networks   host.Decoded[networks]
 	stepCounts stepCounts
+	drawn      drawn
 }
 
 type Table struct {

@@ -20,10 +20,19 @@ const witnesses = 20
 func (r *resolver) through(req *api.ListPathsRequest) {
 	name := req.GetThrough()
 	hops := r.named(name)
-	if hops == nil {
+	var byIGP []route.Addr
+	if _, err := wire.ParseAddr(name); err != nil && name != "" && r.err == nil {
+		var g IGP
+		if g, r.err = r.desk.ReadIGP(r.ctx); g.Map != nil {
+			_, byIGP = g.Map.Named(name)
+		}
+	}
+	if hops == nil && byIGP == nil {
 		return
 	}
-	if !r.inventory.Ports[hops[0]].RouterOnly().Called(name) {
+	if byIGP != nil {
+		hops = slices.Compact(slices.SortedFunc(slices.Values(append(hops, byIGP...)), route.Addr.Compare))
+	} else if !r.inventory.Ports[hops[0]].RouterOnly().Called(name) {
 		far, known := r.farEnds(req, hops)
 		if !known && r.err == nil {
 			r.err = host.Refuse(connect.CodeInvalidArgument, "paths that leave by %q show the address at the other end of its link, and that is not known: "+

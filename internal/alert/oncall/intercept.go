@@ -113,6 +113,10 @@ func (d *Desk) complete(ctx context.Context, request, answer any) (err error) {
 			n, err = d.AddEffects(ctx, page.GetEvents(), req.GetFilter())
 			wire.CutEvents(page, n)
 		}
+	case *api.GetRouteRequest, *api.TraceRequest:
+		err = d.AddHiddenHops(ctx, answer.(*api.GetRouteResponse))
+	case *api.ExplainPathRequest:
+		err = d.AddHiddenHops(ctx, answer.(*api.ExplainPathResponse).GetRoute())
 	case *api.GetHistoryRequest:
 		its := &api.PathFilter{VantagePoint: req.GetVantagePoint(), Prefix: req.GetDestination()}
 		answer.(*api.GetHistoryResponse).EventIds, err = d.EventsOf(ctx, its, req.GetSince(), req.GetUntil())

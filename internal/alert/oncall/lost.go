@@ -109,10 +109,10 @@ func (l *looking) exampleAway(e *api.Event) (bool, error) {
 	age := l.now.Sub(wire.Time(e.GetBeganAt()))
 	return remember(l, about(e, lostPathsAway, ""), describeEvery, func() (away bool, err error) {
 		res, err := l.Host.GetEvent(l.ctx, &api.GetEventRequest{Id: e.GetId()})
-		if err != nil {
+		example := res.GetExample()
+		if err != nil || example == nil {
 			return false, err
 		}
-		example := res.GetExample()
 		usual := host.HopsOf(example.GetPrevious())
 		// A detour may be for good, and says nothing of the others' reach once it is the normal route.
 		mustReturn := route.ReachOf(usual, host.HopsOf(example.GetRoute())) == route.AsFar && recovery.UndoneAt(e) == 0 && age < event.HomeKeptFor

@@ -31,6 +31,7 @@ type Desk struct {
 	*delay.Meter
 	*hearsay.Clerk
 	*maintenance.Keeper
+	*tunnel.Topologies
 	dispatcher *notify.Dispatcher
 	setup      atomic.Pointer[setup]
 }
@@ -49,6 +50,7 @@ func New(server host.Host, peek func(func(*catalog.State)), log *slog.Logger) *D
 	b := &inventory.Book{Client: c}
 	d := &Desk{Client: c, Book: b, Assessor: &impact.Assessor{Book: b}, Meter: &delay.Meter{Book: b}, Clerk: &hearsay.Clerk{Book: b}, dispatcher: &notify.Dispatcher{Client: c}}
 	d.Keeper = &maintenance.Keeper{Book: b, Summons: &summons.Lists{}, Config: d.config}
+	d.Topologies = &tunnel.Topologies{Book: b}
 	d.setup.Store(&setup{replaced: make(chan struct{})})
 	return d
 }
@@ -71,6 +73,7 @@ func (d *Desk) Attend(ctx context.Context) {
 	jobs.Go(func() { d.Repeat(ctx, "judging events for alerts", (&watcher{Desk: d}).step) })
 	jobs.Go(func() { d.Repeat(ctx, "recording the progress of events", (&impact.Recorder{Client: d.Client}).Step) })
 	jobs.Go(func() { d.Repeat(ctx, "counting the paths that maintenance left behind", d.Keeper.Step) })
+	jobs.Go(func() { d.Repeat(ctx, "following the IGP's topology", (&tunnel.Keeper{Book: d.Book}).Step) })
 	jobs.Go(func() { d.Repeat(ctx, "placing faults in tunnels", (&tunnel.Placer{Assessor: d.Assessor}).Step) })
 	jobs.Go(func() { d.Repeat(ctx, "filing what routers have said", d.Clerk.Step) })
 	jobs.Go(func() {

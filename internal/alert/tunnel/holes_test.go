@@ -23,6 +23,8 @@ type core struct {
 	*impact.Assessor
 	t     *testing.T
 	paths []*api.Path
+	// current is how many of them have current routes.
+	current int
 }
 
 // cluster is what the product sees of a core.

@@ -35,6 +35,9 @@ func What(e *api.Event) string {
 	if x.GetRound() != 0 && x.GetRound() != e.GetRound() {
 		return fmt.Sprint(harm(x), " in round ", x.GetRound())
 	}
+	if n := e.GetTally().GetStates()["superseded"]; e.GetFromIgp() && n > 0 {
+		return harm(x) + ", and perhaps some of " + Number(n) + " that had other equal-cost ways"
+	}
 	return harm(x)
 }
 

@@ -75,7 +75,11 @@ func formatPage(page *api.ListPathsResponse, heading, asJSON bool) formatted {
 
 // Path writes one path, with whichever routes it has.
 func Path(w io.Writer, p *api.Path) {
-	writePath(w, p, cmp.Or(api.Name(p.GetState()), either(p.GetPresumedBack() != nil, "presumed_back", api.Name(p.GetStaleness())), "current"))
+	state := cmp.Or(api.Name(p.GetState()), either(p.GetPresumedBack() != nil, "presumed_back", api.Name(p.GetStaleness())), "current")
+	if p.HiddenShare != nil {
+		state += either(p.GetHiddenShare() < 1, "; may cross", "; crosses") + " it unseen, as inferred from the IGP"
+	}
+	writePath(w, p, state)
 }
 
 // Unreturned writes a path that is not known to be back, with its state in the event that moved it, if any, and why it is not probed, if so.

@@ -70,6 +70,7 @@ func describeRoute(w io.Writer, r *api.GetRouteResponse, verdict string) {
 		checked := either(r.GetStaleness() == api.Staleness_STALENESS_PAST, "", ", last checked "+ago(r.GetCheckedAt(), r.GetAsOf()))
 		fmt.Fprintf(w, "Measured %s (%s%s)%s.\n\n", When(route.GetMeasuredAt()), ago(route.GetMeasuredAt(), r.GetAsOf()), source, checked)
 		hops(w, route)
+		hiddenHops(w, r.GetHiddenHops())
 	}
 	if r.GetPredicted() != nil {
 		fmt.Fprint(w, "\nPredicted route:\n")

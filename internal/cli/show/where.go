@@ -16,6 +16,9 @@ func Where(e *api.Event) string {
 	if c := e.GetCause(); c.GetHidden() && len(c.GetEnds()) == 0 {
 		return "cannot tell where: its paths share no router that traces show there, as in a tunnel"
 	}
+	if e.GetCause().GetHidden() {
+		text += either(e.GetFromIgp(), ", inside a tunnel: the place and the paths are inferred from the IGP", ", as inferred from the IGP")
+	}
 	if text == "" || e.GetCause() == nil || e.GetCause().GetSure() {
 		return text
 	}
@@ -51,7 +54,7 @@ func place(e *api.Event) string {
 // onlyMoved reports whether nothing shows a fault at an event's place: no path was seen to stop there, and no router spoke of it.
 func onlyMoved(e *api.Event) bool {
 	x := e.GetEffect()
-	return x != nil && e.GetCause().GetMovement() != 0 && x.GetUnreachable()+x.GetHealed() == 0 && e.GetCause().LastHeard == nil && len(e.GetRouterMessages()) == 0
+	return x != nil && !e.GetCause().GetHidden() && e.GetCause().GetMovement() != 0 && x.GetUnreachable()+x.GetHealed() == 0 && e.GetCause().LastHeard == nil && len(e.GetRouterMessages()) == 0
 }
 
 // mayBeItsRouter reports whether a fault that is put on a link may be the death of its far router, which answers alike by every link.
@@ -59,7 +62,7 @@ func onlyMoved(e *api.Event) bool {
 func mayBeItsRouter(e *api.Event) bool {
 	c := e.GetCause()
 	far := c.GetEnds()[len(c.GetEnds())-1]
-	return c.GetSure() && c.GetMovement() != 0 && !onlyMoved(e) && len(e.GetRouterMessages()) == 0 && far.GetName() == "" && !far.GetRouterOnly()
+	return c.GetSure() && !c.GetHidden() && c.GetMovement() != 0 && !onlyMoved(e) && len(e.GetRouterMessages()) == 0 && far.GetName() == "" && !far.GetRouterOnly()
 }
 
 // Candidates says what would have moved paths so, if nothing shows a fault at the event's place.

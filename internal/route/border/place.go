@@ -28,6 +28,8 @@ type Place struct {
 	// Router has the addresses of the operator's router, if Hops are a link to the Neighbour.
 	// Its far end may never answer, and the paths to that AS which vanish from this router then stand for the link's.
 	Router []route.Addr
+	// Hidden are the steps that cross it unseen.
+	Hidden route.Crossings `cbor:",omitempty"`
 }
 
 // SideOf returns the side of the border with the Neighbour that a hop is on.
@@ -49,6 +51,9 @@ func (p *Place) SideOf(hop route.Addr) Side {
 
 // On returns how many hops of a route come before the place, or -1 if it does not cross it. A hop that repeats counts once.
 func (p *Place) On(r route.Route, dest route.Addr) int {
+	if _, at := p.Hidden.On(r); at >= 0 {
+		return at
+	}
 	last, upTo := NoSide, 0
 	for i, hop := range r.Hops {
 		side := p.SideOf(hop)

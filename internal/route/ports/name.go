@@ -89,3 +89,14 @@ func sameKind(a, b string) bool {
 func (n Name) Covers(o Name) bool {
 	return n.Number == o.Number && sameKind(n.kind, o.kind) && (n.unit == o.unit || n.unit == "" || o.unit == "")
 }
+
+// tunnelKinds are the ways in which makers and Linux name the interface of a tunnel.
+var tunnelKinds = []string{"tunnel", "tu", "tun", "tunl", "tunnelip", "ti", "tunnelte", "tt", "lsp", "gr", "gre", "ip", "ipip", "sit", "st", "vxlan", "wg"}
+
+// Tunnel reports whether the interface is a tunnel's, so that its link may cross other routers.
+func (n Name) Tunnel() bool {
+	if n.kind == "" { // such as lsp-to-ams
+		n.kind, _, _ = strings.Cut(n.Number, "-")
+	}
+	return slices.Contains(tunnelKinds, n.kind) || strings.HasPrefix(n.kind, "lsp") || strings.HasPrefix(n.kind, "tun")
+}

@@ -1,6 +1,7 @@
 // Package feed turns what routers say of themselves, by BMP and syslog, into hints.
 //
 // It keeps their routes for the planners to fetch what changes, and passes on their news of links and sessions, to be shown with events. No answer rests on either, so anything may be dropped.
+// BGP-LS shares the listeners, and brings the topology.
 package feed
 
 import (
@@ -37,7 +38,7 @@ const (
 )
 
 // Config says which feeds are on. The zero Config has none.
-type Config struct{ BMP, Syslog Inlet }
+type Config struct{ BMP, Syslog, BGPLS Inlet }
 
 // Inlet is where one feed listens, and the addresses or prefixes that may send to it.
 type Inlet struct {
@@ -49,7 +50,8 @@ type Inlet struct {
 func (c Config) Check() error {
 	_, errBMP := c.BMP.admitted("bmp")
 	_, errSyslog := c.Syslog.admitted("syslog")
-	return errors.Join(errBMP, errSyslog)
+	_, errBGPLS := c.BGPLS.admitted("bgpls")
+	return errors.Join(errBMP, errSyslog, errBGPLS)
 }
 
 func (in Inlet) admitted(name string) (*bart.Lite, error) {
@@ -87,6 +89,7 @@ type Feeds struct {
 	queue       *queue
 	inventory   atomic.Pointer[inventory]
 	bmp, syslog inlet
+	bgpls       inlet
 	datagrams   net.PacketConn
 	complaints  rate.Sometimes
 	record      record
@@ -109,6 +112,9 @@ func Open(cfg Config, cluster Cluster, log *slog.Logger) (_ *Feeds, err error) {
 	if f.bmp, err = cfg.BMP.open("bmp"); err == nil {
 		f.syslog, err = cfg.Syslog.open("syslog")
 	}
+	if err == nil {
+		f.bgpls, err = cfg.BGPLS.open("bgpls")
+	}
 	if err == nil && f.syslog.listener != nil {
 		f.datagrams, err = net.ListenPacket("udp", f.syslog.listener.Addr().String())
 	}
@@ -130,7 +136,7 @@ func (in Inlet) open(name string) (inlet, error) {
 
 // Close stops listening.
 func (f *Feeds) Close() {
-	for _, socket := range []io.Closer{f.bmp.listener, f.syslog.listener, f.datagrams} {
+	for _, socket := range []io.Closer{f.bmp.listener, f.syslog.listener, f.bgpls.listener, f.datagrams} {
 		if socket != nil {
 			_ = socket.Close()
 		}

@@ -75,7 +75,7 @@ func start(t *testing.T, c *cluster) *Feeds {
 	t.Cleanup(func() { must(claim, err).Close() })
 	bmp := Inlet{"127.0.0.1:0", []string{"127.0.0.2"}}
 	syslog := Inlet{strings.Replace(address, "127.0.0.1", "127.0.0.4", 1), bmp.Sources}
-	f := must(Open(Config{bmp, syslog}, c, slog.New(slog.NewTextHandler(t.Output(), nil))))
+	f := must(Open(Config{BMP: bmp, Syslog: syslog}, c, slog.New(slog.NewTextHandler(t.Output(), nil))))
 	var running sync.WaitGroup
 	running.Go(func() { f.Run(t.Context()) })
 	t.Cleanup(running.Wait)

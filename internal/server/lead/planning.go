@@ -3,6 +3,7 @@ package lead
 import (
 	"slices"
 
+	"changewatch.dev/changewatch/internal/igp"
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
@@ -25,6 +26,8 @@ type planning struct {
 	shown []event.ID
 	// orphans go with the next decision.
 	orphans []shard.EventUpdate
+	// unseen are the events of the topology that have changed since then.
+	unseen []*event.Event
 	// requests holds the paths that operators have lately asked to be traced.
 	requests requests
 }
@@ -65,7 +68,7 @@ func (l *Leader) learn(now route.Time) {
 	p := &l.planning
 	for _, e := range n.events {
 		p.revised = max(p.revised, e.Revised)
-		if e.Status == event.Open && e.Shown > p.version && !l.state.Watermark().Knows(e.Shown) && l.state.Event(e.ID) != nil {
+		if e.Status == event.Open && !ofTopology(e) && e.Shown > p.version && !l.state.Watermark().Knows(e.Shown) && l.state.Event(e.ID) != nil {
 			p.shown = append(p.shown, e.ID)
 		}
 	}
@@ -75,6 +78,9 @@ func (l *Leader) learn(now route.Time) {
 	if l.cfg.Restore != 0 { // it hears of these once the catalog has closed them too
 		n.events = slices.DeleteFunc(n.events, func(e *event.Event) bool { return outran(l.state, e) })
 	}
+	var unseen []*event.Event
+	n.events, unseen = divide(n.events)
+	p.unseen = append(p.unseen, unseen...)
 	first := !p.learnt && n.briefed // even with no events, it then recalls what the shard has of old ones
 	p.learnt, p.version = true, n.version
 	p.Describe(n.origins, n.weights)
@@ -164,6 +170,7 @@ func (l *Leader) Decide(now Now) {
 	d := l.planning.Decide(now.Time)
 	d.Shown, l.planning.shown = l.planning.shown, nil
 	d.Events, l.planning.orphans = append(d.Events, l.planning.orphans...), nil
+	d.Events, l.planning.unseen = append(d.Events, igp.Account(l.state, l.planning.unseen, func() { l.pause() })...), nil
 	l.tray.with(func() {
 		l.tray.decidedUpTo, l.tray.revised = l.planning.version, l.planning.revised
 		if l.tray.work = l.planning.Work(); !d.Empty() {

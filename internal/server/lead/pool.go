@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"changewatch.dev/changewatch/internal/igp"
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -16,6 +17,7 @@ import (
 // If an entry is not known to have committed, the Pool must be thrown away.
 type Pool struct {
 	origins atomic.Pointer[asn.Table]
+	docket  atomic.Pointer[igp.Docket]
 	mu      sync.Mutex
 	pool    Grouper
 	// broken stays set if a call panics, which may have left pool half changed.
@@ -29,12 +31,13 @@ type Pool struct {
 func NewPool(strategy Strategy, shards int, cat *catalog.State, now route.Time) *Pool {
 	p, book := &Pool{}, cat.Events()
 	p.Brief(cat)
+	recent, _ := divide(resumable(cat, now))
 	if strategy != nil {
-		p.pool = strategy.NewGrouper(resumable(cat, now), book.LastID())
+		p.pool = strategy.NewGrouper(recent, book.LastID())
 		return p
 	}
 	asOf := func(a route.Addr) route.ASN { return p.origins.Load().Of(a) }
-	p.pool = ownPool{pool.New(pool.Config{Shards: shards, ASOf: asOf}, resumable(cat, now), book.LastID(), now)}
+	p.pool = ownPool{pool.New(pool.Config{Shards: shards, ASOf: asOf}, recent, book.LastID(), now)}
 	p.unread, p.earlier = book.LastID(), catalog.Sieve{Since: now.Add(-pool.SettledKept), Foreground: true}
 	return p
 }
@@ -45,6 +48,7 @@ func (p *Pool) Brief(cat *catalog.State) {
 	if own, ok := p.pool.(ownPool); ok && p.unread != 0 {
 		if events, next, err := cat.List(p.earlier, p.unread); err == nil { // or else the next call reads them
 			p.unread = next
+			events, _ = divide(events)
 			p.with(func() { own.Recall(events...) })
 		}
 	}

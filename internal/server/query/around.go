@@ -39,6 +39,8 @@ func directed(c *api.Cause, leads []event.Lead, first event.Sighting) *api.Cause
 	c.Movement = api.Movement_MOVEMENT_EITHER.Enum()
 	switch was, is := first.Old.Crosses(hop), first.New.Crosses(hop); {
 	case !hop.Answers():
+	case c.GetHidden():
+		c.Movement = api.Movement_MOVEMENT_LEFT.Enum()
 	case is && !was:
 		c.Movement = api.Movement_MOVEMENT_TOOK.Enum()
 	case was && !is, slices.ContainsFunc(leads, func(l event.Lead) bool { return l.Hop == hop && !l.Hole }):

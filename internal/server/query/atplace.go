@@ -15,6 +15,8 @@ import (
 type Places interface {
 	// Presence returns a test of whether a cause is at a hop or, if that is empty, in an AS or at its border.
 	Presence(ctx context.Context, hop string, as route.ASN) (func(*api.Cause, ...*api.Suspect) api.Presence, error)
+	// HiddenAt returns the steps that cross some hops unseen.
+	HiddenAt(ctx context.Context, hops []route.Addr) (route.Crossings, error)
 	// PeekPorts returns the inventory as this server has it, without waiting.
 	PeekPorts() ports.Inventory
 }

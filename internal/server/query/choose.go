@@ -39,6 +39,8 @@ type choice struct {
 	CutOff bool `cbor:",omitempty"`
 	// ExposedBy, if set, has the paths that are exposed to it chosen, which have no states.
 	ExposedBy *event.Event `cbor:",omitempty"`
+	// Hidden are the steps that cross Through unseen. It is set only for the latest routes.
+	Hidden route.Crossings `cbor:",omitempty"`
 	// Own and Region are as in Narrowed.
 	Own    *watched.Own   `cbor:",omitempty"`
 	Region *border.Region `cbor:",omitempty"`
@@ -94,6 +96,9 @@ func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 	}
 	if err == nil && req.GetThrough() != "" {
 		c.Through, err = parseHops(req.GetThrough(), c.Filter.VP)
+	}
+	if err == nil && len(c.Through) > 0 && c.Event == nil && c.At == 0 && a.Places != nil {
+		c.Hidden, err = a.Places.HiddenAt(a.ctx, c.Through)
 	}
 	return c, err
 }
@@ -329,6 +334,7 @@ func (c *chooser) latest(s *shard.State, vp *shard.VantagePoint) (paths *roaring
 		for _, hop := range c.Through[1:] {
 			paths.Or(vp.Routes.Through(hop))
 		}
+		addHidden(paths, vp, c.Hidden)
 		return paths, past, nil
 	case c.At != 0:
 		past.at = c.At

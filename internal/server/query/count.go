@@ -66,7 +66,7 @@ func (q *countQuestion) answer(r *read) (*api.CountPathsResponse, error) {
 		return nil, err
 	}
 	res := &api.CountPathsResponse{States: map[string]uint32{}}
-	if len(c.Through) == 1 && c.At == 0 && c.Own == nil && c.Filter.anyDest() && len(c.Only) == 0 && c.OneIn <= 1 && !q.Sets {
+	if len(c.Through) == 1 && len(c.Hidden) == 0 && c.At == 0 && c.Own == nil && c.Filter.anyDest() && len(c.Only) == 0 && c.OneIn <= 1 && !q.Sets {
 		// The index counts without visiting the paths.
 		return res, r.hold(func(s *shard.State) error {
 			for _, vp := range s.VPs()[lo:hi] {

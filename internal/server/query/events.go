@@ -65,6 +65,9 @@ func eventMessage(e *event.Event, origins *asn.Table) *api.Event {
 			})
 		}
 	}
+	if e.Loss != nil {
+		out.FromIgp = new(true)
+	}
 	if surround(out, e.Example); e.Dark {
 		silence(out, e.Example)
 	}
@@ -125,7 +128,9 @@ func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.
 		Route: wire.Route(route.Trace{Route: first.New, At: first.At}), Previous: wire.Route(route.Trace{Route: first.Old}),
 		Zones: wire.Zones(route.Moves(first.Old, first.New)),
 	}}
-	res.Event.Tally = tallyMessage(sums[0])
+	if res.Event.Tally = tallyMessage(sums[0]); e.Loss != nil {
+		res.Example = nil
+	}
 	if uint64(e.ID) != req.GetId() {
 		res.MergedFrom = req.GetId()
 	}

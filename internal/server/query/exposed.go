@@ -25,7 +25,9 @@ type exposedQuestion struct {
 // bare returns an event without what only the pool reads, since a question may be forwarded.
 func bare(e *event.Event) *event.Event {
 	e = new(*e)
-	e.Evidence = nil
+	if e.Evidence = nil; e.Loss != nil {
+		e.Loss = &event.Loss{}
+	}
 	return e
 }
 

@@ -36,6 +36,8 @@ type impactPart struct {
 	Shift    shift
 	// NeverSeen says that no route of the shard has ever shown one of the place's hops.
 	NeverSeen bool
+	// Hidden and Perhaps are as in the answer.
+	Hidden, Perhaps uint32
 }
 
 // Crossing returns the paths that cross a place, with the ways around it that they have been seen to take. at says whether a cause is there.
@@ -60,11 +62,12 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, at func(*api
 	var sample []recalled
 	var unrouted uint64
 	var moved shift
+	var hidden, perhaps uint32
 	neverSeen := place.Neighbour == 0
 	for _, part := range parts {
 		sh := part.Shift
 		moved = shift{moved.Off + sh.Off, moved.On + sh.On, max(moved.Event, sh.Event), moved.Estimated || sh.Estimated}
-		neverSeen = neverSeen && part.NeverSeen
+		neverSeen, hidden, perhaps = neverSeen && part.NeverSeen, hidden+part.Hidden, perhaps+part.Perhaps
 		all, sample, unrouted = append(all, part.Victims), append(sample, part.Sample...), unrouted+part.Unrouted
 		for _, l := range part.Victims.VPs {
 			res.Paths += l.Paths
@@ -86,6 +89,9 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, at func(*api
 	}
 	if neverSeen && res.Paths == 0 {
 		res.CannotTell = new(true)
+	}
+	if hidden+perhaps > 0 {
+		res.Hidden, res.HiddenPerhaps = &hidden, &perhaps
 	}
 	if moved.Event != 0 {
 		res.MovedOff, res.MovedOn = new(moved.Off), new(moved.On)
@@ -128,6 +134,7 @@ var impactOp = newOp("impact", func(r *read, q *impactQuestion) (*impactPart, er
 	err = cmp.Or(errDests, errVPs, err)
 	sets, moved, from := map[route.VP]*roaring.Bitmap{}, map[route.VP]*roaring.Bitmap{}, r.sources(q.Filter)
 	var addrs []route.Addr
+	hidden := map[route.VP]hiddenPaths{}
 	for index := lo; index < hi && err == nil; index++ {
 		err = r.step(func(s *shard.State) error {
 			vp := s.VPs()[index]
@@ -138,6 +145,7 @@ var impactOp = newOp("impact", func(r *read, q *impactQuestion) (*impactPart, er
 			for _, hop := range place.Hops {
 				paths.Or(vp.Routes.Through(hop))
 			}
+			hidden[vp.Name] = addHidden(paths, vp, place.Hidden)
 			sets[vp.Name], moved[vp.Name] = dests.at(vp).narrow(paths), dests.at(vp).narrow(r.movedNow(vp))
 			part.Unrouted += dests.at(vp).narrow(vp.Routes.Unrouted().Clone()).GetCardinality()
 			_, addrs = s.Table().Numbered()
@@ -146,6 +154,9 @@ var impactOp = newOp("impact", func(r *read, q *impactQuestion) (*impactPart, er
 	}
 	if err == nil {
 		part.Shift, err = r.followMoves(&place, sets, moved)
+	}
+	for name, h := range hidden {
+		part.Hidden, part.Perhaps = part.Hidden+uint32(h.sure.AndCardinality(sets[name])), part.Perhaps+uint32(h.perhaps.AndCardinality(sets[name]))
 	}
 	if err == nil {
 		err = r.hold(func(s *shard.State) error {

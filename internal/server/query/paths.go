@@ -287,10 +287,17 @@ func (l *lister) listLatest(s *shard.State, vp *shard.VantagePoint, dests []rout
 	freshness := l.freshness(s)
 	for _, d := range dests {
 		r, routed := vp.Routes.Route(d, buf[:0])
-		if !l.crosses(r) || !routed && !vp.Routes.Tracked().Contains(uint32(d)) {
+		shown, share := l.crosses(r), float32(0)
+		if !shown {
+			share, _ = l.Hidden.On(r)
+		}
+		if !shown && share == 0 || !routed && !vp.Routes.Tracked().Contains(uint32(d)) {
 			continue
 		}
 		p, stale := add(d), freshness.of(vp, d)
+		if !shown {
+			p.HiddenShare = new(float64(share))
+		}
 		measured, checked := vp.Routes.Times(d)
 		p.Current, p.Staleness, p.CheckedAt = new(stale == 0), stale, wire.Stamp(checked)
 		if p.PresumedBack = freshness.presumed(vp, d, stale); routed {

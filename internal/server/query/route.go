@@ -187,6 +187,11 @@ func (p heldPath) current(name Path) (*api.GetRouteResponse, error) {
 	}
 	res.Imported, _ = p.vp.Routes.Imported(p.dest)
 	reporting := p.vp.Reporting(p.dest)
+	for _, l := range p.state.Unseen(p.vp, p.dest) {
+		if l.Account(p.vp).State(p.dest).Reported() {
+			reporting = append(reporting, l.ID)
+		}
+	}
 	for _, id := range reporting {
 		if e := p.event(id); e != nil && e.Status == event.Open {
 			res.EventIds = append(res.EventIds, uint64(id))
@@ -252,7 +257,7 @@ var explainOp = pathOp("explain", func(p heldPath, q *pathQuestion) (*api.Explai
 		return nil, err
 	}
 	res := &api.ExplainPathResponse{Route: current}
-	for _, l := range p.vp.Ledgers() {
+	for _, l := range slices.Concat(p.vp.Ledgers(), p.state.Unseen(p.vp, p.dest)) {
 		e, state := p.event(l.ID), l.Account(p.vp).State(p.dest)
 		if state == ledger.None || e == nil || e.Status != event.Open {
 			continue

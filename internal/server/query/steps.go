@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -55,3 +57,56 @@ var stepsOp = newOp("steps", func(r *read, hops *[]route.Addr) (*[]stepCount, er
 	}
 	return &list, err
 })
+
+// currentRead is how many of a vantage point's paths are read to tell how many are current.
+const currentRead = 64
+
+// CountCurrent estimates how many current routes take some steps, and names one of those.
+func (s *Service) CountCurrent(ctx context.Context, steps route.Crossings) (paths int, example route.Step, err error) {
+	a := s.begin(ctx)
+	parts, err := currentOp.askAll(a, a.shardsOf(""), &steps)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		if paths += parts[i].Paths; parts[i].Paths > 0 {
+			example = parts[i].Step
+		}
+	}
+	return paths, example, err
+}
+
+var currentOp = newOp("current", func(r *read, steps *route.Crossings) (*stepCount, error) {
+	count := &stepCount{}
+	lo, hi, err := r.vantagePoints("")
+	for index := lo; index < hi && err == nil; index++ {
+		err = r.step(func(s *shard.State) error {
+			vp, freshness, current := s.VPs()[index], r.freshness(s), 0
+			paths, _, _ := vp.Routes.Taking(*steps)
+			for d := range evenly(paths, currentRead) {
+				if stored, _ := vp.Routes.Route(d, nil); freshness.of(vp, d) == 0 {
+					for _, step := range stored.Steps() {
+						if steps.Share(step) > 0 {
+							count.Step = step
+						}
+					}
+					current++
+				}
+			}
+			all := int(paths.GetCardinality())
+			count.Paths += current * all / max(min(all, currentRead), 1)
+			return nil
+		})
+	}
+	return count, err
+})
+
+// hiddenPaths are those of one vantage point that cross a place by the topology alone.
+type hiddenPaths struct{ sure, perhaps *roaring.Bitmap }
+
+// addHidden adds them to those that show it.
+func addHidden(paths *roaring.Bitmap, vp *shard.VantagePoint, crossings route.Crossings) (h hiddenPaths) {
+	h.sure, h.perhaps, _ = vp.Routes.Taking(crossings)
+	for _, hidden := range [...]*roaring.Bitmap{h.sure, h.perhaps} {
+		hidden.AndNot(paths)
+		paths.Or(hidden)
+	}
+	return h
+}

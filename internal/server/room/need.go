@@ -58,7 +58,7 @@ func needOf(request any) need {
 	case *api.MembershipRequest:
 		return need{live, updateBytes}
 	case *api.ListChangesRequest, *api.DescribeEventRequest, *api.ListUnreturnedRequest, *api.ListInventoryRequest,
-		*api.ListNetworksRequest, *api.GetImpactRequest, *api.ListDestinationsRequest, *api.GetSummaryRequest:
+		*api.ListNetworksRequest, *api.GetTopologyRequest, *api.GetImpactRequest, *api.ListDestinationsRequest, *api.GetSummaryRequest:
 		return need{long, unknownBytes}
 	}
 	return need{}

@@ -113,10 +113,18 @@ type Event struct {
 	RepairUnseen bool `cbor:"31,keyasint,omitempty"`
 	// Outcome is set as a shown incident settles by age, or as the way back from one that had.
 	Outcome Outcome `cbor:"40,keyasint,omitempty"`
+	// Loss is set on an event of the IGP's topology, which needs the third cluster version. It has no leads and no example.
+	Loss *Loss `cbor:"61,keyasint,omitempty"`
 	// Placings are kept by the Book, and read through RoundOf.
 	Placings []Placing `cbor:"60,keyasint,omitempty"`
 	// Evidence is the pool's note to its successor. Nobody else reads it.
 	Evidence []byte `cbor:"27,keyasint,omitempty"`
+}
+
+// Loss is some links that have left the topology, with the steps that crossed them unseen.
+type Loss struct {
+	Links     []string        `cbor:"1,keyasint"`
+	Crossings route.Crossings `cbor:"2,keyasint,omitempty"`
 }
 
 // Outcome says what a settled event has left as the new normal. The zero value says nothing.

@@ -1,6 +1,10 @@
 package routeset
 
 import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -27,10 +31,58 @@ func (s *Set) CountSteps(hop route.Addr, counts map[route.Step]int) {
 	}
 	id, _ := s.table.HopID(hop)
 	for _, n := range s.tree.FindID(id) {
-		lo, hi := s.tree.Span(n)
-		add(s.hopBefore(n, s.tree.edgeOf), int(hi-lo)-int(s.hidden.CardinalityInRange(uint64(lo), uint64(hi))))
+		add(s.hopBefore(n, s.tree.edgeOf), s.frozenBelow(n))
 	}
 	for n := s.overlay.byHop[id]; n != 0; n = s.overlay.nodes[n].sameHop {
 		add(s.hopBefore(n, s.overlay.edgeOf), int(s.overlay.nodes[n].crossing))
 	}
+}
+
+// Taking returns the paths that surely cross a place unseen, the others that may, and about how many of those do. The caller owns them.
+func (s *Set) Taking(crossings route.Crossings) (sure, perhaps *roaring.Bitmap, expected float64) {
+	var nodes [2][]Node
+	var dests [2][]Dest
+	// kind is 0 for a sure step and 1 for another, or -1.
+	kind := func(step route.Step, paths int) int {
+		switch share := crossings.Share(step); {
+		case share >= 1:
+			return 0
+		case share > 0:
+			expected += float64(share) * float64(paths)
+			return 1
+		}
+		return -1
+	}
+	for i, c := range crossings {
+		id, known := s.table.HopID(c.Step.To)
+		if !known || i > 0 && crossings[i-1].Step.To == c.Step.To {
+			continue
+		}
+		for _, n := range s.tree.FindID(id) {
+			if k := kind(route.Step{From: s.hopBefore(n, s.tree.edgeOf), To: c.Step.To}, s.frozenBelow(n)); k >= 0 {
+				nodes[k] = append(nodes[k], n)
+			}
+		}
+		for n := s.overlay.byHop[id]; n != 0; n = s.overlay.nodes[n].sameHop {
+			if k := kind(route.Step{From: s.hopBefore(n, s.overlay.edgeOf), To: c.Step.To}, int(s.overlay.nodes[n].crossing)); k >= 0 {
+				dests[k] = s.overlay.below(n, dests[k])
+			}
+		}
+	}
+	paths := func(k int) *roaring.Bitmap {
+		all := s.tree.below(s.tree.outermost(nodes[k]))
+		all.AndNot(s.overlaid)
+		slices.Sort(dests[k])
+		all.Or(Bitmap(slices.Compact(dests[k])))
+		return all
+	}
+	sure, perhaps = paths(0), paths(1)
+	perhaps.AndNot(sure)
+	return sure, perhaps, min(expected, float64(perhaps.GetCardinality()))
+}
+
+// frozenBelow counts the paths that cross a node of the tree, and are not in the overlay.
+func (s *Set) frozenBelow(n Node) int {
+	lo, hi := s.tree.Span(n)
+	return int(hi-lo) - int(s.hidden.CardinalityInRange(uint64(lo), uint64(hi)))
 }

@@ -78,6 +78,8 @@ type EventUpdate struct {
 	// Unshown goes with Merged, and says that no client has seen the round. Its proofs from before the other began then do not pass:
 	// those paths are InferredChanged there until a new one comes.
 	Unshown bool `cbor:"15,keyasint,omitempty"`
+	// Unseen says that the event is one of the IGP's topology. It needs the third cluster version.
+	Unseen bool `cbor:"160,keyasint,omitempty"`
 }
 
 // Move gives some of a vantage point's paths a state. It skips those that are Changed and, unless it reports them, those
@@ -148,6 +150,10 @@ func (a *applier) update(u *EventUpdate) {
 	}
 	l.revise(u, a.version)
 	l.began, l.background = cmp.Or(u.Began, l.began), u.Background
+	if u.Unseen || l.unseen {
+		a.updateUnseen(l, u)
+		return
+	}
 	l.sites.add(u.Left, u.Holes)
 	a.noteStir(l, u.Incident, u.Detours)
 	for _, m := range u.Moves {

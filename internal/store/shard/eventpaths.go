@@ -47,12 +47,16 @@ type EventView struct {
 	// Details asks for the details of measured routes, which are read from the history.
 	Details bool
 	// Event and Lookup, which finds other events of any age and may return nil, are needed only for an event that format 1 opened.
+	// One of the topology needs Event too.
 	Event  *event.Event
 	Lookup func(event.ID) *event.Event
 }
 
 // EventPaths visits paths of an event, which must be in order, with their old and new routes. It may skip those that have no state.
 func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.Dest, visit func(EventPath)) error {
+	if view.Event != nil && view.Event.Loss != nil {
+		return s.unseenPaths(view, vp, dests, visit)
+	}
 	if view.Ledger.format1 {
 		return s.historicPaths(view, vp, dests, visit)
 	}

@@ -47,6 +47,10 @@ type closingAccount struct {
 }
 
 func (a *applier) closeLedger(l *EventLedger, status event.Status) {
+	if l.unseen {
+		a.closeUnseen(l, status)
+		return
+	}
 	if l.unsettles(status, a.now) {
 		a.listDetoured(l)
 		a.doubtTraced(l)

@@ -129,7 +129,7 @@ func (l *EventLedger) capture() func(*blob.Writer) {
 	w.Bool(l.format1)
 	l.sites.write(&w)
 	w.Int(int64(l.firstBegan))
-	w.Bool(l.background)
+	w.Uint(bitIf(l.background, isBackground) | bitIf(l.unseen, isUnseen))
 	for _, acc := range l.accounts {
 		w.Int(int64(acc.reportedAt))
 		shelve(acc.proofs.log)
@@ -155,6 +155,12 @@ func (l *EventLedger) capture() func(*blob.Writer) {
 		}
 	}
 }
+
+// These bits say what kind a round is. Before the third cluster version there is only the first.
+const (
+	isBackground = 1 << iota
+	isUnseen
+)
 
 // These bits say which sets follow. Before the second cluster version there is only the first.
 const (
@@ -194,7 +200,9 @@ func (s *State) readLedger1(in *blob.Reader) *EventLedger {
 func (s *State) readLedger(in *blob.Reader) *EventLedger {
 	l := s.readLedger1(in)
 	l.began, l.day, l.format1, l.sites = route.Time(in.Int()), day(in.Uint()), in.Bool(), readSites(in)
-	l.firstBegan, l.background = route.Time(in.Int()), in.Bool()
+	l.firstBegan = route.Time(in.Int())
+	kind := in.Below(2 * isUnseen)
+	l.background, l.unseen = kind&isBackground != 0, kind&isUnseen != 0
 	for _, acc := range l.accounts {
 		acc.reportedAt = route.Time(in.Int())
 		in.Fail(acc.proofs.load(in.Bytes()))
@@ -280,6 +288,9 @@ func (s *State) loadLedger(l *EventLedger, latest bool, in *blob.Reader) error {
 	}
 	if l.Closed {
 		s.closed = append(s.closed, l)
+	}
+	if l.unseen {
+		return nil
 	}
 	for _, acc := range l.accounts {
 		if acc.vp.holdings.add(l, acc, acc.all()); !l.Closed {

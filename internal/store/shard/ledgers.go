@@ -42,6 +42,7 @@ type EventLedger struct {
 	// firstBegan is when the first of the event's earlier rounds began, if it has followed them closely.
 	firstBegan route.Time
 	background bool
+	unseen     bool
 	sites      sites
 	// revised is like Version, but also counts the changes that no reader sees.
 	revised uint64
@@ -229,7 +230,9 @@ func (s *State) move(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap, to
 		return
 	}
 	acc := l.enrol(vp)
-	vp.enter(l, paths)
+	if !l.unseen {
+		vp.enter(l, paths)
+	}
 	before := acc.Counts()
 	acc.Move(paths, to, s.version, s.now)
 	acc.unsuspected.AndNot(paths)
@@ -241,7 +244,7 @@ func (s *State) move(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap, to
 	l.Version, l.revised = s.version, s.version
 }
 
-// closedSince returns the rounds in memory that closed at or after a time.
+// closedSince returns the rounds in memory that closed at or after a time, and can bear on a route.
 func (s *State) closedSince(t route.Time) []*EventLedger {
-	return s.closed[sort.Search(len(s.closed), func(i int) bool { return s.closed[i].ClosedAt >= t }):]
+	return withoutUnseen(s.closed[sort.Search(len(s.closed), func(i int) bool { return s.closed[i].ClosedAt >= t }):])
 }

@@ -52,7 +52,7 @@ func (l *EventLedger) undoneIncident() bool { return l.ClosedAs == event.Undone 
 // unsettles reports whether a round that ends so at a time leaves its detours in doubt. An incident that settles early was
 // dropped as the echo of some undo, and nothing has shown that its routes last.
 func (l *EventLedger) unsettles(status event.Status, at route.Time) bool {
-	return status == event.Undone || status == event.Settled && !l.background && !l.format1 && at.Sub(l.began) < event.SettleAfter
+	return status == event.Undone && !l.unseen || status == event.Settled && !l.background && !l.format1 && at.Sub(l.began) < event.SettleAfter
 }
 
 // unsettled is unsettles for a round that has closed.

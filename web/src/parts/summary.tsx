@@ -59,7 +59,8 @@ const movements: Record<Movement, string> = {
 export function Where({ event, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
   const { cause, suspects, locality, effect } = event;
   // Paths leave a link that has failed just as they do one whose rival has become better.
-  const onlyMoved = effect && !effect.unreachable && !effect.healed && !cause?.lastHeard && !event.routerMessages.length;
+  const onlyMoved =
+    effect && !cause?.hidden && !effect.unreachable && !effect.healed && !cause?.lastHeard && !event.routerMessages.length;
   const way = onlyMoved && movements[cause?.movement ?? Movement.UNSPECIFIED];
   const kind = cause?.kind ?? CauseKind.UNSPECIFIED;
   const ends = cause ? cause.ends : suspects.slice(0, 1);
@@ -86,6 +87,11 @@ export function Where({ event, hrefOf }: { event: Event; hrefOf?: HrefOf }) {
       {cause && !cause.sure && (
         <Badge tone="plain" title="The evidence leaves other places likely">
           unsure
+        </Badge>
+      )}{" "}
+      {cause?.hidden && (
+        <Badge tone="plain" title="Traces do not show this place">
+          inferred from the IGP
         </Badge>
       )}{" "}
       {way && <span class="faint">{way} </span>}

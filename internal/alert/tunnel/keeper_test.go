@@ -1,0 +1,107 @@
+package tunnel
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/igp"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+func (cluster) Submit(*igp.Docket) {}
+
+func (c cluster) CountCurrent(_ context.Context, steps route.Crossings) (int, route.Step, error) {
+	return c.of.current, steps[0].Step, nil
+}
+
+// topology has the core's three links, and perhaps one from pe1 to br.
+func (c *core) topology(shortCut bool) igp.Topology {
+	link := func(a string, host int, b string) igp.Link {
+		return igp.Link{A: igp.End{Router: a, Addr: hop(host), Metric: 1}, B: igp.End{Router: b, Addr: hop(host + 1), Metric: 1}}
+	}
+	links := []igp.Link{link("pe1", 9, "p"), link("pe2", 13, "p"), link("p", 17, "br")}
+	if shortCut {
+		links = append(links, link("pe1", 21, "br"))
+	}
+	t, err := igp.New([]igp.Router{{ID: "pe1"}, {ID: "pe2"}, {ID: "p"}, {ID: "br"}}, links)
+	c.check(err)
+	return t
+}
+
+func (c *core) load(shortCut bool) {
+	_, err := (&Topologies{c.Book}).SetTopology(c.t.Context(), &api.SetTopologyRequest{Topology: wire.Topology(c.topology(shortCut))})
+	c.check(err)
+}
+
+// after lets time pass, and returns how the topology stands.
+func (c *core) after(k *Keeper, d time.Duration) *api.GetTopologyResponse {
+	for end := c.Now.Add(d); c.Now < end; c.Now = c.Now.Add(time.Second) {
+		c.check(k.Step(c.t.Context()))
+	}
+	res, err := c.GetTopology(c.t.Context(), nil)
+	c.check(err)
+	return res
+}
+
+func TestABlackHoleIsPutAtTheHiddenRouterThatItsPathsShare(t *testing.T) {
+	c := newCore(t)
+	c.cutOff(20, 1)
+	c.cutOff(40, 5)
+	c.load(false)
+	r := c.guess(&Placer{Assessor: c.Assessor}, 5, false)
+	if !r.Cause.Hidden || r.Cause.Sure || !slices.Equal(r.Cause.Ends, []route.Addr{hop(10)}) || !slices.Equal(r.Suspects, []route.Addr{hop(10), hop(18)}) {
+		t.Errorf("it is at %+v", r)
+	}
+}
+
+func TestATopologyIsSetAsideWhileCurrentRoutesContradictIt(t *testing.T) {
+	c := newCore(t)
+	c.cutOff(30, 1)
+	c.load(true)
+	k := &Keeper{Book: c.Book}
+	if why := c.after(k, time.Minute).GetSetAside(); why != "" {
+		t.Errorf("by routes that are not current: %s", why)
+	}
+	if c.current = 30; !strings.Contains(c.after(k, time.Minute).GetSetAside(), "192.0.2.1 (pe1) to 192.0.2.18 (br)") {
+		t.Error("it is not set aside")
+	}
+	if c.load(false); c.after(k, time.Second).GetSetAside() != "" {
+		t.Error("one that agrees is set aside too")
+	}
+}
+
+func TestAStaleTopologyIsSetAsideAndShowsNoLinkToHaveLeft(t *testing.T) {
+	c := newCore(t)
+	c.cutOff(30, 5)
+	c.load(true)
+	c.Now = c.Now.Add(UsualFreshFor + time.Second)
+	res, err := c.GetImpact(t.Context(), &api.GetImpactRequest{Hop: "p"})
+	if c.check(err); !res.GetCannotTell() || !strings.Contains(fmt.Sprint(res.GetWarnings()), "set aside: it was last given 1h0m1s ago") {
+		t.Errorf("impact says %v", res)
+	}
+	c.load(false)
+	if res := c.after(&Keeper{Book: c.Book}, 0); res.GetSetAside() != "" || len(res.GetGone()) > 0 {
+		t.Errorf("the next is %v", res)
+	}
+}
+
+func TestASecondSpeakerIsHeardOnceTheFirstIsSilent(t *testing.T) {
+	c := newCore(t)
+	for _, offer := range []struct {
+		source string
+		after  time.Duration
+		want   string
+	}{{"first", 0, "first 0"}, {"second", time.Second, "first 0"}, {"second", takeOverAfter, "second 1"}} {
+		c.Now = c.Now.Add(offer.after)
+		c.check((&Topologies{c.Book}).OfferTopology(t.Context(), offer.source, c.topology(offer.source == "first"), igp.Withdrawals))
+		if res := c.after(nil, 0); fmt.Sprint(res.GetSource(), " ", len(res.GetGone())) != offer.want {
+			t.Errorf("after %v: %v", offer, res)
+		}
+	}
+}

@@ -1,0 +1,124 @@
+// Package igp holds the topology of the operator's own network, as OSPF or IS-IS has it, and works out from it the routers that
+// traces do not show. It has no socket, disk or clock.
+package igp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"changewatch.dev/changewatch/internal/route"
+)
+
+// The limits keep a topology within about 2 MiB, which is logged whenever it changes.
+const (
+	MostRouters, MostLinks = 5_000, 20_000
+	// MostAddrs are kept of a router, besides those on its links.
+	MostAddrs = 8
+	// mostParallel links may join two routers.
+	mostParallel = 64
+	longestName  = 64
+)
+
+// ErrTooLarge refuses a topology.
+var ErrTooLarge = fmt.Errorf("a topology may have %d routers and %d links, of which %d between the same two", MostRouters, MostLinks, mostParallel)
+
+// Router is known by the ID that the IGP has for it.
+type Router struct {
+	_        struct{} `cbor:",toarray"`
+	ID, Name string
+	// Addrs are those that are on none of its links.
+	Addrs []route.Addr
+	// NoTransit is IS-IS's overload bit.
+	NoTransit bool
+}
+
+// End is a router's side of a link. Its address may be Silent, and its metric is that of leaving by it.
+type End struct {
+	_      struct{} `cbor:",toarray"`
+	Router string
+	Addr   route.Addr
+	Metric uint32
+}
+
+// Link joins two routers that both say so. A LAN has one for each pair of its routers.
+type Link struct {
+	_    struct{} `cbor:",toarray"`
+	A, B End
+}
+
+// pair is the two routers of a link.
+type pair [2]string
+
+func (l Link) pair() pair { return pair{l.A.Router, l.B.Router} }
+
+// name is the same for parallel links that have no addresses.
+func (l Link) name() string {
+	return fmt.Sprint(l.A.Router, " ", l.A.Addr, " ", l.B.Router, " ", l.B.Addr)
+}
+
+func (l Link) compare(o Link) int {
+	return cmp.Or(cmp.Compare(l.A.Router, o.A.Router), cmp.Compare(l.B.Router, o.B.Router), l.A.Addr.Compare(o.A.Addr), l.B.Addr.Compare(o.B.Addr),
+		cmp.Compare(l.A.Metric, o.A.Metric), cmp.Compare(l.B.Metric, o.B.Metric))
+}
+
+// Topology is made by New, and never modified.
+type Topology struct {
+	Routers []Router `cbor:"1,keyasint"`
+	Links   []Link   `cbor:"2,keyasint"`
+}
+
+// New checks routers and links, and puts them in order. It keeps both.
+func New(routers []Router, links []Link) (Topology, error) {
+	if len(routers) > MostRouters || len(links) > MostLinks {
+		return Topology{}, ErrTooLarge
+	} else if len(links) == 0 {
+		return Topology{}, errors.New("the topology has no link that both of its routers confirm")
+	}
+	t := Topology{routers, links}
+	slices.SortFunc(routers, func(a, b Router) int { return cmp.Compare(a.ID, b.ID) })
+	for i := range routers {
+		r := &routers[i]
+		slices.SortFunc(r.Addrs, route.Addr.Compare)
+		switch r.Addrs = slices.Compact(r.Addrs); {
+		case r.ID == "" || !printable(r.ID) || !printable(r.Name):
+			return Topology{}, fmt.Errorf("router %.80q: it needs an id, and that and its name may have %d printable bytes", r.ID, longestName)
+		case i > 0 && routers[i-1].ID == r.ID:
+			return Topology{}, fmt.Errorf("router %s is listed twice", r.ID)
+		case len(r.Addrs) > MostAddrs:
+			return Topology{}, fmt.Errorf("router %s has over %d addresses that are on no link", r.ID, MostAddrs)
+		}
+	}
+	parallel := map[pair]int{}
+	for i := range links {
+		l := &links[i]
+		if l.A.Router > l.B.Router {
+			l.A, l.B = l.B, l.A
+		}
+		switch parallel[l.pair()]++; {
+		case !t.has(l.A.Router) || !t.has(l.B.Router) || l.A.Router == l.B.Router:
+			return Topology{}, fmt.Errorf("the link between %.80q and %.80q does not join two routers that are listed", l.A.Router, l.B.Router)
+		case parallel[l.pair()] > mostParallel:
+			return Topology{}, ErrTooLarge
+		}
+	}
+	slices.SortFunc(links, Link.compare)
+	return t, nil
+}
+
+func printable(text string) bool {
+	return len(text) <= longestName && utf8.ValidString(text) && !strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) })
+}
+
+func (t Topology) find(id string) (int, bool) {
+	return slices.BinarySearchFunc(t.Routers, id, func(r Router, id string) int { return cmp.Compare(r.ID, id) })
+}
+
+func (t Topology) has(id string) bool {
+	_, found := t.find(id)
+	return found
+}

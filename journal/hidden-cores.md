@@ -1,0 +1,77 @@
+# Routers that traces do not show
+
+## The problem
+
+Most providers hide their core with MPLS. On FRR routers, with VXLAN over OSPF in its place, all 660 paths crossed `p1` unseen.
+
+| | Release 0.4.0 | Before this work | With no topology | With one |
+|---|---|---|---|---|
+| `impact --hop p1` | 0 paths | Cannot tell | The same | 660, inferred |
+| `paths --through p1` | Not tried | Empty, with no word | Empty, with a warning | 660, inferred |
+| The link from `p1` to `br1` fails | No event | Not tried | Not tried | An event with all 660 after 6 to 7 s, at that link |
+| `p1` drops everything | Perhaps at `pe2`, which 220 never cross | The headline doubted `pe2`, but the cause still named it, until the guess moved to `br1` | Cannot tell, or `br1` | Perhaps at `p1` after 15 to 16 s |
+
+The figures are from `tunnel-unmapped`, `tunnel` and `tunnel-bgpls` in `incidents/`, one run each. The last two fail the link twice.
+
+## A cause that the pool cannot know
+
+The pool has only traces. It cannot know that two last hops are two routers, since one router answers from each of its ports.
+
+| Option | Verdict |
+|---|---|
+| Give the pool the inventory and the topology | Its decisions would depend on tables that the simulator's scores do not have. Not built |
+| Correct the cause as each answer is made | That was done for headlines. It needs a sample of the paths, which `report`, exports and windows do not all read |
+| **The catalog's leader logs a placing beside the event** | Chosen. Every reader gets it from `RoundOf`. The pool's own guess stays, so the placing can be withdrawn |
+
+## An event with nothing to probe
+
+A path that moves inside a tunnel shows the same hops. An ordinary event would doubt its route, spend probes on a proof that cannot come, and close when checks find the old hop, which is at once.
+
+| Option | Verdict |
+|---|---|
+| A site of a new kind in the planner | Every part would need a case for it. Not built |
+| No ledger: work out the paths from the history when asked | Counts, rankings, streams and alerts all read ledgers. Not built |
+| **An event that no pool or planner sees, with a ledger that bears on no route** | Chosen. It takes an ID from the pool, and each shard lists its paths once |
+
+Which paths it has goes by **steps**: two hops that answer in a row. The shards count the steps that end at the topology's routers, and shortest ways are found for those alone. The event carries its steps, so no shard needs the topology.
+
+If the last router of a tunnel answers from its port, many failures do show. Those paths are left out of the topology's event, or one fault would page twice. Probes are sent to them at once, and their event gets the lost link as its cause.
+
+A path with other equal-cost ways is `superseded`, and not reported: `inferred_changed` promises a chance of 0.95. So in a core that is all equal-cost, such an event reports no path and pages nobody.
+
+## When a link has left
+
+A link counts while both its routers list it. These do not make one leave:
+
+| Case | Why not |
+|---|---|
+| A dump that is cut short | Each LSA says how long it is, IS-IS counts its LSPs, and no router may name a neighbour that the dump lacks. A test cuts real dumps at every line and every seventh byte |
+| A dump that lacks an area | A missing router counts as dead only if all its neighbours are there |
+| A session that ends | It withdraws nothing |
+| A session's first table | A speaker that has just started may send its End-of-RIB early. So a link that fails while no session is up gets no event |
+| A reflector that loses its own source | Under half the links are refused, unless all that went were one router's |
+| A new designated router | A LAN is stored as a link for each pair of its routers |
+| Traffic engineering is switched on or off, and addresses come or go | Only a fall in the number of links between two routers counts |
+| The next load after the topology went stale | Nobody knows when the link left |
+
+## What was real in the tests
+
+| Part | Real | Not real |
+|---|---|---|
+| OSPF dumps | FRR 8.4.4's, stored and live: parallel links, a LAN, a failed link, a drained router and a dead one | Other versions, several areas, unnumbered links |
+| IS-IS dumps | FRR 8.4.4's, stored, of the same network, with and without traffic engineering | Two levels, narrow metrics, purges. No incident loads one |
+| BGP-LS | gobgpd 4.12.0 held the session and made every byte: live in `tunnel-bgpls`, and recorded for the tests, which also damage those bytes | Its links were typed in, since FRR 8.4 cannot export them. It shares its codec with ours. No router's own BGP-LS has been read |
+| The tunnel | VXLAN | MPLS, which the kernel lacked. An exit that answers from its port was tested only on the servers' toy network |
+
+## Wrong guesses
+
+- `show isis database detail` seemed enough. It names LSPs by hostnames cut to 14 bytes, and neighbours by system ID, so it needs `show isis hostname` too.
+- The topology and its time were logged in one entry, by a guard. A server replaces the guard of every entry, so loads were acknowledged and stored nothing. Only the tests on whole servers saw that.
+
+## What is left
+
+- A change of metric moves hidden paths, and `impact` follows it, but it opens no event.
+- Traffic-engineered tunnels, and OSPF's preference for a way inside one area, are not modelled. Only a visible hop can contradict the inference.
+- A router whose links leave over 4 s apart is several events.
+- If a lost link makes paths leave the network by another router, they are in the topology's event and in one that probes find.
+- `paths --event --through` goes by visible hops alone.
