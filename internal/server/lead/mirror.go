@@ -55,7 +55,8 @@ func (m *Mirror) Exchange(now lease.Mono, r *Report, call func(*Report) *News) *
 	if news.Whole.Pool != held.pool {
 		held = noCopies(news.Whole.Pool)
 	}
-	own, bulletinsFit, callsFit := news.Own, false, false
+	var bulletinsFit, callsFit bool
+	own := news.Own
 	own.Bulletins, bulletinsFit = fillIn(news.Whole.Bulletins, held.bulletins, own.Bulletins)
 	if own.Calls, callsFit = fillIn(news.Whole.Calls, held.calls, own.Calls); !bulletinsFit || !callsFit {
 		return nil
