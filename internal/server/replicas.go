@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -334,6 +335,15 @@ func (r *replicas) Remote(index int) string {
 	}
 	name, _ := r.shards.At(index).group.Leader()
 	return name
+}
+
+func (r *replicas) HeldBy(server string, index int) bool {
+	for holder := range strings.SplitSeq(r.shards.At(index).group.Holders(), ",") {
+		if holder == server {
+			return true
+		}
+	}
+	return false
 }
 
 // byCall puts together the shards that are not here and have the same leader, so that they can share a call. The others stand alone.

@@ -3,6 +3,7 @@ package query_test
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -122,4 +123,49 @@ func TestAPageOfEventsHoldsEachShardOnce(t *testing.T) {
 	page := must(query.New(counting{w.still(), holds}).ListEvents(t.Context(), &api.ListEventsRequest{}))
 	want(t, "events", len(page.GetEvents()), 2)
 	want(t, "holds", holds.Load(), shards)
+}
+
+// tripled is one of twelve servers. Each three hold the same shards, and lead them in turn.
+type tripled struct {
+	query.Still
+	number int
+	calls  *[12]atomic.Int64
+}
+
+func (m tripled) HeldBy(server string, index int) bool {
+	return must(strconv.Atoi(server))/3 == index%12/3
+}
+
+func (m tripled) Remote(index int) string {
+	if m.HeldBy(strconv.Itoa(m.number), index) {
+		return ""
+	}
+	return strconv.Itoa(index % 12)
+}
+
+func (m tripled) FreshShard(ctx context.Context, index int) (route.Time, error) {
+	if m.Remote(index) != "" {
+		return 0, query.ErrElsewhere
+	}
+	return m.Still.FreshShard(ctx, index)
+}
+
+func (m tripled) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
+	m.number = call.Parts[0].Shard % 12
+	m.calls[m.number].Add(1)
+	return query.New(m).Answer(ctx, call)
+}
+
+func TestServersThatHoldTheSameShardsShareOneCallInTurn(t *testing.T) {
+	m := tripled{Still: uneven(), calls: new([12]atomic.Int64)}
+	const counts = 150
+	for moment := range route.Time(counts) {
+		m.Clock = func() route.Time { return start + moment }
+		want(t, "paths", int(must(query.New(m).CountPaths(t.Context(), &api.ListPathsRequest{Through: west.String()})).GetPaths()), 939)
+	}
+	for first := 3; first < 12; first += 3 {
+		if a, b, c := m.calls[first].Load(), m.calls[first+1].Load(), m.calls[first+2].Load(); a+b+c != counts || min(a, b, c) < counts/5 {
+			t.Errorf("for %d counts, three servers had %d, %d and %d calls", counts, a, b, c)
+		}
+	}
 }

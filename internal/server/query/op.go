@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -60,21 +61,18 @@ func (o op[Req, Res]) ask(a *answer, index int, req *Req) (*Res, error) {
 }
 
 // askEach puts a question to several shards at once, and returns their answers in the same order.
-// The shards that one other server leads share one call.
+// The shards that one other server holds share one call.
 func (o op[Req, Res]) askEach(a *answer, shards []int, req func(index int) *Req) ([]*Res, error) {
-	parts, byServer := make([]*Res, len(shards)), map[string][]int{}
+	parts := make([]*Res, len(shards))
+	here, elsewhere := a.byServer(shards)
 	var group errgroup.Group
-	for i, index := range shards {
-		if server := a.store.Remote(index); server != "" {
-			byServer[server] = append(byServer[server], index)
-			continue
-		}
+	for _, index := range here {
 		group.Go(func() (err error) {
-			parts[i], err = o.ask(a, index, req(index))
+			parts[slices.Index(shards, index)], err = o.ask(a, index, req(index))
 			return err
 		})
 	}
-	for _, theirs := range byServer {
+	for _, theirs := range elsewhere {
 		group.Go(func() error {
 			answers, err := o.forward(a, "", theirs, req)
 			for i, res := range answers {
@@ -84,6 +82,23 @@ func (o op[Req, Res]) askEach(a *answer, shards []int, req func(index int) *Req)
 		})
 	}
 	return parts, group.Wait()
+}
+
+// byServer divides shards among few servers, each of which leads the first of its own. It takes them in any order, which spreads the work.
+func (a *answer) byServer(shards []int) (here []int, elsewhere [][]int) {
+	var servers []string
+	for _, place := range rand.New(rand.NewPCG(uint64(a.store.Now()), 1)).Perm(len(shards)) {
+		index := shards[place]
+		leader := a.store.Remote(index)
+		if leader == "" {
+			here = append(here, index)
+		} else if i := slices.IndexFunc(servers, func(s string) bool { return s == leader || a.store.HeldBy(s, index) }); i >= 0 {
+			elsewhere[i] = append(elsewhere[i], index)
+		} else {
+			servers, elsewhere = append(servers, leader), append(elsewhere, []int{index})
+		}
+	}
+	return here, elsewhere
 }
 
 func (o op[Req, Res]) askAll(a *answer, shards []int, req *Req) ([]*Res, error) {

@@ -48,6 +48,8 @@ type Store interface {
 	Shard(index int, read func(*shard.State) error) error
 	// Remote names a server to ask about a shard that this one lacks, or is still catching up in. It returns "" if there is none.
 	Remote(index int) string
+	// HeldBy reports whether another server holds a shard that this one does not.
+	HeldBy(server string, index int) bool
 	// Helpers names the other servers whose copies of a shard are up to date.
 	Helpers(index int) []string
 	// Forward has a call answered by the Service of a store that holds its first shard.
@@ -123,6 +125,9 @@ func (s Still) Shard(index int, read func(*shard.State) error) error { return re
 
 // Remote implements Store.
 func (s Still) Remote(int) string { return "" }
+
+// HeldBy implements Store.
+func (s Still) HeldBy(string, int) bool { return false }
 
 // Helpers implements Store.
 func (s Still) Helpers(int) []string { return nil }
