@@ -60,6 +60,8 @@ type Gate struct {
 	tokenKeys, proberKeys string
 	// confirmed is when the local catalog was last known to be up to date.
 	confirmed atomic.Pointer[time.Time]
+	// peeked holds the records that calls were last judged by, decoded.
+	peeked sync.Map
 	// silences holds a silence for each vantage point whose standing token has found one.
 	silences sync.Map
 }

@@ -85,11 +85,24 @@ func decode[R any](g *Gate, key string, data []byte) (record R, err error) {
 	return record, nil
 }
 
-// peek reads a record as this server has it.
+// decoded is a record with the bytes that it came from.
+type decoded struct {
+	data   []byte
+	record any
+}
+
+// peek reads a record as this server has it. The result is read-only.
 func peek[R any](g *Gate, key string) (R, error) {
 	var data []byte
 	g.local.Catalog(func(c *catalog.State) { data = c.Setting(key) })
-	return decode[R](g, key, data)
+	if last, ok := g.peeked.Load(key); ok && bytes.Equal(last.(decoded).data, data) {
+		return last.(decoded).record.(R), nil
+	}
+	record, err := decode[R](g, key, data)
+	if err == nil && data != nil {
+		g.peeked.Store(key, decoded{data, record})
+	}
+	return record, err
 }
 
 // judge has accept look at a record that is no older than maxAge. It never refuses on an old one.
