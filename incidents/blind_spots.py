@@ -7,9 +7,10 @@ from typing import Callable, Iterator
 from urllib.parse import urlencode
 
 import cluster
+import ipv6
 import network
 import provider
-from faults import Drain
+from faults import Drain, Ration
 from provider import ACME, BANK, cut_off, drop, firing, mend, paths_to
 from sandbox import need, sh, until
 
@@ -113,6 +114,48 @@ def tcp_filter() -> Checks:
     network.ip("far", "link set to-dst mtu 1400")
     routes = [cluster.ask("trace", "fra", network.target(9), "--size=1450")["route"] for _ in range(2)]
     yield all((r["hops"][-1], r["icmp_code"]) == (network.ADDRESS["far", "peer"], 4) for r in routes), f"a small MTU is not shown: {routes}"
+
+
+def default_rations(*flags: str) -> Checks:
+    """From the third hop on, routers and hosts ration their replies as Linux does by default. Ten customers get intervals, four by UDP."""
+    provider.start(*flags, nets=[*range(30), 180, 181, *range(200, 212)])
+    for node in "br1", "peer", "tr", "far", "cust", "dst":
+        Ration(node, [], at=set()).begin()
+    listed = [network.target(n) for n in (7, 8, 9, 10, 11, 12, 180, 200, 201, 202)]
+    by_udp = [f"{BANK},,udp,", f"{listed[3]},,udp,1400", f"{listed[4]},,udp,", f"{listed[5]},,udp,1400"]
+    need(not provider.watch(*by_udp, *(f"{target},10s,," for target in listed), header="interval,protocol,size"), "the watchlist was refused")
+    time.sleep(100)
+    dark = [path for path in sorted(paths_to(*listed)) for change in cluster.ask("history", *path)["changes"] if change["route"]["stop"] == "STOP_DARK"]
+    yield not dark and not provider.alerts("cut-off") + provider.alerts("bank-cut-off"), f"sound paths went dark: {dark}"
+    drop("p1", f"ip daddr {BANK}")
+    yield until(lambda: firing("bank-cut-off") and paths_to(BANK) <= cut_off(), DUE), "an outage behind the rations did not page"
+    mend("p1")
+    yield until(lambda: not cut_off(), DUE), "its paths stay cut off"
+    yield until(lambda: not firing("bank-cut-off"), DUE), f"its alert stays open: {cluster.text('history', 'ams', BANK)}"
+
+
+def resets() -> Checks:
+    """The bank is tracked by TCP, and its last router's firewall resets that. Another customer's packets are too long for one prober."""
+    def prepare() -> None:
+        ipv6.cable()
+        network.ip("ams", "link set to-pe1 mtu 1400")
+        provider.watch("customer=bank,10s,tcp,", "customer=c8,10s,,1500", header="interval,protocol,size")
+
+    def stop(target: str) -> str:
+        return str(cluster.ask("trace", "fra", target, "--protocol=tcp")["route"]["stop"])
+
+    provider.start(prepare=prepare)
+    yield "at most 1400 bytes" in cluster.text("status"), "status does not say that packets are cut to fit"
+    before = stop(ipv6.TARGETS[0])
+    network.on("far", "nft", "table inet fw { chain c { type filter hook forward priority 0; tcp dport 443 reject with tcp reset; }; }")
+    yield (before, stop(ipv6.TARGETS[0])) == ("STOP_REACHED", "STOP_GAP"), "over IPv6 a firewall's reset is not told from the host's"
+    yield until(lambda: firing("bank-cut-off") and cut_off() == paths_to(BANK), DUE), "the firewall's resets did not page"
+    time.sleep(20)
+    yield len(provider.alerts("bank-cut-off")) == len(firing("bank-cut-off")) == 1, "its resets ended the alert"
+    network.on("far", "nft", "delete table inet fw")
+    yield until(lambda: not firing("bank-cut-off"), DUE), "the alert stays open, though the host itself resets"
+    drop("far", f"ip daddr {network.target(8)}")
+    yield until(lambda: cut_off() == paths_to(network.target(8)), DUE), "an outage is not seen where the packets do not fit"
 
 
 def _balance() -> None:
@@ -229,5 +272,6 @@ def streams() -> Checks:
 
 CASES: dict[str, Callable[[], Checks]] = {
     "ping-filter": ping_filter, "one-prefix": one_prefix, "priority": priority, "tcp-filter": tcp_filter, "ecmp": ecmp,
-    "return-path": return_path, "uplinks": uplinks, "streams": streams,
+    "return-path": return_path, "uplinks": uplinks, "streams": streams, "resets": resets,
+    "default-rations": default_rations, "default-rations-udp": lambda: default_rations("--protocol", "udp"),
 }

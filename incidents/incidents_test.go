@@ -16,7 +16,7 @@ func TestIncidentsAreReportedAsTracerouteShowsThem(t *testing.T) {
 	// They mostly wait, and t.Parallel would play only one for each core.
 	var all sync.WaitGroup
 	for _, name := range []string{"link-drained", "peering-drained", "router-drained", "customer-filtered", "site-down", "hole-then-detour",
-		"ping-filter", "one-prefix", "priority", "tcp-filter", "ecmp", "return-path", "uplinks", "streams", "hijack", "tunnel-unmapped", "tunnel"} {
+		"ping-filter", "one-prefix", "priority", "tcp-filter", "ecmp", "return-path", "uplinks", "streams", "resets", "hijack", "tunnel-unmapped", "tunnel"} {
 		all.Go(func() {
 			t.Run(name, func(t *testing.T) {
 				log, err := Play(t, program, name)

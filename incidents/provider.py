@@ -1,7 +1,7 @@
 """The provider as its engineers would set it up: with customers, neighbours, and a rule for each customer that matters."""
 import subprocess
 import time
-from typing import Callable
+from typing import Callable, Sequence
 
 import cluster
 import network
@@ -36,7 +36,7 @@ def start_prober(host: str, name: str, *flags: str) -> subprocess.Popen[bytes]:
                  "--join-token-file", "join.token", *(flag.format(host=host) for flag in flags))
 
 
-def start(*flags: str, prepare: Callable[[], None] = lambda: None, servers: int = 1) -> None:
+def start(*flags: str, prepare: Callable[[], None] = lambda: None, servers: int = 1, nets: Sequence[int] = network.NETS) -> None:
     """Returns when every route is current. The routers and the server are prepared before any probe, and the flags are the probers'."""
     network.cable()
     cluster.start_server(ALERTS, servers - 1)
@@ -45,11 +45,11 @@ def start(*flags: str, prepare: Callable[[], None] = lambda: None, servers: int 
     sh("changewatch", "networks", "load", "-", stdin=NETWORKS)
     sh("changewatch", "tokens", "create", "probers", "--role", "join", "-o", "join.token")
     network.start()
-    cluster.add_destinations(["address,customer", *(f"198.19.{n}.0/24,{customer(n)}" for n in network.NETS)])
+    cluster.add_destinations(["address,customer", *(f"198.19.{n}.0/24,{customer(n)}" for n in nets)])
     prepare()
     for vp in network.VPS:
         start_prober(vp, vp, *flags)
-    await_routes(len(network.VPS) * len(network.NETS))
+    await_routes(len(network.VPS) * len(nets))
     sh("changewatch", "vantage-points", "set", "--budget", str(cluster.BUDGET))
     time.sleep(15)  # which keeps first routes apart from the fault
 

@@ -22,12 +22,12 @@ Faults that independent models saw while testing format 3, and that have neither
 - An outage on a path that went straight from a reroute into a hole named a link that does not exist (once).
 
 **The watchlist and exposure**
-- **A false page.** With Linux's default `icmp_ratelimit` from the third hop on and at the hosts, and ten destinations on 10 s, the three probed by `udp` read dark and paged after 31 s (3 runs of 3; one more, all by ICMP, did not). It began when listed traces asked the shared first hops, which uses up the last router that could still answer. Such a trace sends no ping, since that would hide a filter on UDP. A row with both `udp` and an interval is now refused. The cause remains: two rows can still give a destination both, as the incident `tcp-filter` does, and so can an interval at a prober of UDP (not run).
+- With probers of UDP behind Linux's rations, the loss of one address was inferred for all 130 paths behind the break (`default-rations-udp`, 2 runs of 3).
 - If a branch drops only some prefixes, other vantage points' paths to those destinations are not exposed. That needs the round's destinations from all shards.
-- A size over the prober's own MTU is loaded without a warning, and its paths get no probe. A prober of 0.4.0 ignores a row's packets, and coverage does not say so.
+- A prober of 0.4.0 ignores a row's packets, and coverage does not say so.
 - A row with an address inside a listed prefix matches nothing unless that is the address probed. A watchlist in `lists` that does not fit is logged every second, and is no problem in `status`.
 - A listed path that goes dark while an earlier reroute is still open on it can join that event, so its own place is not named.
-- A host's reset passes for its last router's firewall's if that router's replies come back one hop longer. The TTL of the host's earlier echo replies would tell them apart, but is not kept.
+- A prober forgets at a restart whose resets are a firewall's. Until that path's next trace, a check takes one for the host's. Whether that can close an alert was not run.
 - **The way back** has no second half. Traces from both ends go dark alike whichever direction fails. A far prober would have to report the probes that it receives, and the pool to merge that into the event's place.
 
 **Delay**
@@ -35,7 +35,7 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Events, on FRR routers** ([incidents](../incidents/README.md) plays the abrupt failures, but CI does not)
 - About one abrupt reroute in twenty keeps "1 of 659 paths unreachable", probably from a trace made during convergence. It did not show in 68 stories of a drop, refusal or loop of up to 3 s before a detour.
-- Seen once, and not tried again: a spurious "cut off" gap of 8 s, and an estimate of discovery's time that ignores rations.
+- Seen once, and not tried again: a spurious "cut off" gap of 8 s.
 
 **Events, in simulation**
 - A prober on drawn seed 2219 takes its IPv6 side for cut off. Whether it truly is was not checked.

@@ -28,7 +28,7 @@ The price is that only 135 destinations fit on 30 s at 300 probes a second.
 The traces are turns of the watch, which a prober serves before the rest of the watch. Every other order carries a `Yield`, which a prober has heeded since discovery needed it.
 So the prober did not change, and one of 0.4.0 keeps the intervals too. `Yield` stops at a half, of which the watch has always had a fifth: hence 30%.
 As requests they would have gone first without any of that, but requests are logged as somebody's errand.
-At first they carried the shared first hops and rationed routers, as other traces do. The tester then found moves in the core unseen after 90 s, on routes that read current. So they ask the first hops. Asking the rationed routers too used up their replies, and paged falsely on a calm network in 3 runs of 3. With `udp` that [still happens](open-leads.md), so a row with both `udp` and an interval is refused.
+At first they carried the shared first hops and rationed routers, as other traces do. The tester then found moves in the core unseen after 90 s, on routes that read current. So they ask the first hops. Asking the rationed routers too used up their replies, and paged falsely on a calm network in 3 runs of 3. With `udp` that still happened, until the prober [tested its witnesses](silent-witnesses.md).
 
 Each vantage point goes round the paths of one interval in 85% of it. That takes a cursor for each interval, where a heap of due times would take 100 MB at the limit, and have no bound once a label outgrew the budget.
 A path's slot follows from the clock and its vantage point's name, so nothing is stored, and a new leader goes back ten seconds for orders that were lost.

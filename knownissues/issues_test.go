@@ -33,8 +33,6 @@ var issues = map[string]show{
 	"over-hop-cap":              goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 
 	"work-pages-beside-a-change":  incident("shift-with-work", "shift-after-work"),
-	"size-over-mtu":               goTest("internal/prober", "TestAnOutageIsSeenThoughItsPathsSizeIsOverTheProbersMTU"),
-	"firewall-reset-as-host":      goTest("internal/prober", "TestAFirewallsResetIsNoArrivalOnAPathTrackedByTCP"),
-	"host-reset-as-firewall":      goTest("internal/prober", "TestAHostsOwnResetCountsThoughItsRoutersRepliesTakeALongerWayBack"),
+	"alert-outlasts-rations":      incident("default-rations-udp", "default-rations"),
 	"some-prefixes-expose-nobody": goTest("internal/server/query", "TestABranchThatDropsSomePrefixesExposesTheOtherPathsToThem"),
 }

@@ -27,6 +27,8 @@ type flight struct {
 	found *route.Route
 	// tracked says that an order for one of the vantage point's paths asked for the packet.
 	tracked bool
+	// own says that it is like a tracked path's probes, though it may be a test's. syn says that those are TCP, and ping that it is an echo request in their place.
+	own, syn, ping bool
 	// apart is as the job is.
 	apart bool
 	// slot is the TTL, or farSlot; nth counts the job's packets from 1.
@@ -104,13 +106,18 @@ func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
 	if passage.heard(at, f, r); r.Kind == packet.Unreachable && passage.rationed() {
 		return true
 	}
+	if r.Kind == packet.Arrived && r.From == f.dest {
+		if c.signatures.arrived(f, r.Stamp); r.Stamp.Reset && c.passesOver(f, r.Stamp) {
+			return true
+		}
+	}
 	f.answered = true
 	if f.variant == 0 && !f.apart {
 		c.doorstep.saw(at, int(f.slot), r.From)
 		c.refusals.heard(f, r)
 	}
-	if r.Kind == packet.Arrived && f.tracked {
-		c.arrivals.add(f.dest, f.sent)
+	if f.own && r.Kind != packet.Unreachable {
+		c.lately.add(at, answered{aim{sighting{f.dest, f.sent}, f.ttl()}, r.From})
 	}
 	if !f.live() {
 		c.passOn(at, f, r)
@@ -168,8 +175,8 @@ func (f *flight) result(r packet.Reply) probe.Result {
 	return probe.Result{Dest: f.dest, At: f.at, TTL: f.slot, Hop: r.From, Manner: manner}
 }
 
-// Unsent says that the packet which Next has just returned did not leave the host.
-func (c *Core) Unsent(now lease.Mono, why error) {
+// unsent says that the packet which Next has just returned did not leave the host.
+func (c *Core) unsent(now lease.Mono, why error) {
 	f := c.flights.at(c.flights.len() - 1)
 	if f.job.unsent++; f.job.order.OneOff {
 		c.sight.unanswered--

@@ -21,10 +21,13 @@ type job struct {
 	tracer *tracer
 	// reflow takes over from the tracer if its trace needs the evidence of other flows.
 	reflow *reflow
-	// sibling and knock are set once its trace has waited for those tests. syn makes a Check's probes TCP.
-	sibling *siblingTest
-	knock   *knockTest
-	syn     bool
+	// These are set once its trace has waited for those tests.
+	witnesses *witnessTest
+	sibling   *siblingTest
+	knock     *knockTest
+	reset     *resetTest
+	// syn makes a Check's probes TCP, and ping echo requests.
+	syn, ping bool
 	// then, if set, is told who answered a Check when that ends. stamp is that of its reply.
 	then  func(route.Addr)
 	hop   route.Addr
@@ -152,7 +155,7 @@ func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 	if f.apart = j.apart(); f.apart {
 		f.found = nil
 	}
-	ping, syn := false, j.syn
+	ping, syn := j.ping, j.syn
 	switch {
 	case j.reflow != nil:
 		j.reflow.launch(&f)
@@ -160,8 +163,10 @@ func (c *Core) launch(now lease.Mono, j *job) packet.Probe {
 		ping = j.tracer.launch(&f)
 	default:
 		f.slot, j.awaiting = min(j.order.TTLs[j.sent-1], route.MaxHops), true
-		syn = syn || c.tcpOnly.reaches(now, f.dest, f.slot) && c.mayKnock(j)
+		syn = syn || !ping && c.tcpOnly.reaches(now, f.dest, f.slot) && c.mayKnock(j)
 	}
+	f.own = (f.tracked || j.then != nil && !j.order.OneOff) && !ping && !syn
+	f.syn, f.ping = f.own && c.sourceOf(j).Flow.Protocol == packet.TCP, ping
 	return packet.Probe{Dest: f.dest, TTL: f.ttl(), ID: c.flights.add(f), Variant: f.variant, Ping: ping, Syn: syn, Shape: j.order.Shape}
 }
 
@@ -214,7 +219,7 @@ func (c *Core) advance(now lease.Mono, j *job) {
 			c.giveUp(j)
 			return
 		}
-		if c.awaitsSibling(now, j) || c.awaitsKnock(now, j) {
+		if c.awaitsPing(now, j) || c.awaitsWitnesses(now, j) || c.awaitsSibling(now, j) || c.awaitsKnock(now, j) {
 			return
 		}
 		if j.apart() {
@@ -224,6 +229,7 @@ func (c *Core) advance(now lease.Mono, j *job) {
 		c.refusals.lend(t, now)
 		c.aliases.learn(t.dest, &t.hops[t.last])
 		c.hosts.learn(t)
+		c.heedPings(t)
 		if !c.sourceOf(j).Translated(t.dest) {
 			c.finishTrace(j, t.result())
 			return

@@ -25,9 +25,6 @@ type knockTest struct {
 	answer, router packet.Stamp
 }
 
-// forged reports whether the answer was a reset that came from no further than the last router, as its firewall's does.
-func (k *knockTest) forged() bool { return k.answer.Reset && k.answer.TTL == k.router.TTL }
-
 // onlyDestinationIsSilent reports whether a trace has gone dark just after the last router that its known route has.
 func (t *tracer) onlyDestinationIsSilent() bool {
 	pos := t.hops[t.last].pos
@@ -60,7 +57,7 @@ func (c *Core) awaitsKnock(now lease.Mono, j *job) bool {
 	case test.arrived && !test.doubted:
 		*test = knockTest{doubted: true, answer: test.answer}
 		c.knock(now, j, t.last)
-	case test.forged():
+	case c.signatures.of(t.dest).forges(test.answer, test.router):
 	case test.doubted && !test.arrived && sure:
 		c.arrive(now, t, t.last+len(t.known.Hops)-t.hops[t.last].pos)
 	case test.doubted && !test.arrived && test.passed:
@@ -71,13 +68,17 @@ func (c *Core) awaitsKnock(now lease.Mono, j *job) bool {
 
 // arrive ends the route at its destination. A gap would not do: after an outage, that reads as silence which goes on.
 func (c *Core) arrive(now lease.Mono, t *tracer, ttl int) {
-	ttl = min(ttl, route.MaxHops)
-	t.hops[ttl], t.top = hop{addr: t.dest, kind: packet.Arrived, sent: 1, replies: 1}, max(t.top, ttl)
-	t.survey()
+	t.arrive(ttl)
 	if c.tcpOnly == nil || len(c.tcpOnly) >= mostRemembered {
 		c.tcpOnly = tcpOnly{}
 	}
-	c.tcpOnly[t.dest] = aim{sighting{t.dest, now}, uint8(ttl)}
+	c.tcpOnly[t.dest] = aim{sighting{t.dest, now}, uint8(t.last)}
+}
+
+func (t *tracer) arrive(ttl int) {
+	ttl = min(ttl, route.MaxHops)
+	t.hops[ttl], t.top = hop{addr: t.dest, kind: packet.Arrived, sent: 1, replies: 1}, max(t.top, ttl)
+	t.survey()
 }
 
 // tcpOnly holds the destinations that have lately answered a trace's SYNs and nothing else, with their distances.

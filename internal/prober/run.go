@@ -193,10 +193,10 @@ func (p *process) send() {
 			p.complain("cannot probe some destinations", fmt.Errorf("there is no source address for %s", next.Dest))
 			continue
 		}
-		p.buf = p.Source.Append(p.buf[:0], next)
-		if err := p.Conn.Send(p.buf); err != nil {
-			p.core.Unsent(p.now(), err)
-		}
+		p.core.Send(p.now(), next, func(next packet.Probe) error {
+			p.buf = p.Source.Append(p.buf[:0], next)
+			return p.Conn.Send(p.buf)
+		})
 	}
 }
 

@@ -71,7 +71,9 @@ func (c *Core) Request(now lease.Mono) probe.SyncRequest {
 	req.Backlog, req.Problem, req.Sent = c.backlog, c.problem, c.spent
 	req.About.V4, req.About.V6, req.Withheld = c.cfg.Source.V4, c.cfg.Source.V6, c.budget.withheld(c.holder.Budget())
 	req.About.Packets, req.About.Sharers = c.packets, c.sharers.count
-	req.Warning, req.Blind = c.sight.verdict(now)
+	if req.Warning, req.Blind = c.sight.verdict(now); req.Warning == "" && c.fit.holds(now) {
+		req.Warning = c.fit.String()
+	}
 	req.Severed = c.sight.severed()
 	req.CutOff, req.Idle = c.sight.isolated(), c.idle(now)
 	if quiet := now - c.active; !req.Idle && quiet > time.Second {

@@ -317,6 +317,7 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 			witnesses, reach = append(witnesses, t.last+d), d
 		}
 	}
+	destAnswers = destAnswers || t.known.Stop == route.Reached && t.mayPing && len(witnesses) == 0 // pings have no ration
 	lead := t.last + 1
 	if len(witnesses) > 0 {
 		lead = witnesses[0]

@@ -86,6 +86,7 @@ type world struct {
 	answer answerFunc
 	// refuse says that the host does not let a packet out.
 	refuse func(packet.Probe) bool
+	mtu    uint16
 	loss   float64
 	// busy says that replies to other work keep coming, so that the prober never has to doubt its hearing.
 	busy bool
@@ -164,8 +165,17 @@ func (w *world) step() {
 	}
 	for p, ok := w.core.Next(w.now); ok; p, ok = w.core.Next(w.now) {
 		w.sent = append(w.sent, sentProbe{p, w.now})
-		if w.refuse != nil && w.refuse(p) {
-			w.core.Unsent(w.now, syscall.EPERM)
+		left := false
+		w.core.Send(w.now, p, func(sized packet.Probe) error {
+			if w.refuse != nil && w.refuse(p) {
+				return syscall.EPERM
+			} else if w.mtu != 0 && sized.Shape != nil && sized.Shape.Size > w.mtu {
+				return syscall.EMSGSIZE
+			}
+			p, left = sized, true
+			return nil
+		})
+		if !left {
 			continue
 		}
 		r := w.answer(p)

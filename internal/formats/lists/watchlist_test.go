@@ -23,7 +23,6 @@ var badWatchlists = map[string]string{
 	"destinations,size\na=b,9000":                   "a size is from 64 to 1500 bytes, not 9000",
 	"destinations,size\na=b,big":                    `the size "big" is not a number`,
 	"destinations,protocol,size\na=b,tcp,1400":      "a size needs the protocol icmp or udp",
-	"destinations,interval,protocol\na=b,10s,udp":   "line 2: udp cannot have an interval, since hosts ration",
 	"destinations,interval\ncustomer=acme":          "a row needs an interval",
 	"destinations,interval\ncustomer=Acme,30s,Inc.": "more cells than the header's",
 	"\n": "the file is empty",

@@ -1,6 +1,7 @@
 package packet
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -36,7 +37,9 @@ type Conn interface {
 type socket struct {
 	control [64]byte // first, for its alignment
 	fd      int
-	buf     [header6Size + 1500]byte
+	// hopLimit is that of the IPv6 packet that was read last, if the socket has asked for it.
+	hopLimit uint8
+	buf      [header6Size + 1500]byte
 }
 
 func openSocket(domain, kind, proto int) (*socket, error) {
@@ -60,10 +63,19 @@ func (s *socket) read() (data []byte, from unix.Sockaddr, age time.Duration) {
 	if err != nil {
 		return nil, nil, 0 // nothing waits, or an earlier packet was refused, which is loss like any other
 	}
-	if controlSize >= unix.CmsgLen(int(unsafe.Sizeof(unix.Timeval{}))) {
-		// The timestamp is the only control message that was asked for.
-		stamp := (*unix.Timeval)(unsafe.Pointer(&s.control[unix.CmsgLen(0)]))
-		age = time.Since(time.Unix(stamp.Unix()))
+	s.hopLimit = 0
+	for rest := s.control[:controlSize]; len(rest) >= unix.CmsgLen(0); {
+		var h unix.Cmsghdr
+		var value []byte
+		if h, value, rest, err = unix.ParseOneSocketControlMessage(rest); err != nil {
+			break
+		}
+		// Only the timestamp and the hop limit are asked for.
+		if h.Level == unix.SOL_SOCKET && len(value) >= int(unsafe.Sizeof(unix.Timeval{})) {
+			age = time.Since(time.Unix((*unix.Timeval)(unsafe.Pointer(&value[0])).Unix()))
+		} else if h.Level == unix.IPPROTO_IPV6 && len(value) >= 4 {
+			s.hopLimit = uint8(binary.NativeEndian.Uint32(value))
+		}
 	}
 	return s.buf[header6Size:][:n], from, age
 }

@@ -24,7 +24,7 @@ type Probe struct {
 	ID   ID
 	// Variant is added to the source port, to find where other flows go. It is zero on the path's own.
 	Variant uint8
-	// Ping sends an echo request in place of a UDP datagram. Only the destination's reply to it is read.
+	// Ping sends an echo request in place of a datagram or a SYN. Only the destination's reply to it is read.
 	Ping bool
 	// Syn sends a TCP SYN in place of either. A refusal of it is not read.
 	Syn bool
@@ -96,9 +96,9 @@ func DefaultFlow(p Protocol) Flow {
 // Default reports whether f is the default flow of its protocol.
 func (f Flow) Default() bool { return f == DefaultFlow(f.Protocol) }
 
-// pings returns the flow of f's echo requests. Those of UDP have an identifier that no ICMP prober on the host takes for its own.
+// pings returns the flow of f's echo requests. Those of other protocols have an identifier that no ICMP prober on the host takes for its own.
 func (f Flow) pings() Flow {
-	if f.Protocol != UDP {
+	if f.Protocol == ICMP {
 		return f
 	}
 	return Flow{Protocol: ICMP, SourcePort: f.DestPort, Label: f.Label}

@@ -140,6 +140,11 @@ func (r *raw) listen(local route.Addr, proto uint8, filter []unix.SockFilter) er
 		return err
 	}
 	r.listeners = append(r.listeners, listener{s, local, proto})
+	if !is4(local) { // such a socket gives no header
+		if err := unix.SetsockoptInt(s.fd, unix.IPPROTO_IPV6, unix.IPV6_RECVHOPLIMIT, 1); err != nil {
+			return err
+		}
+	}
 	if filter == nil {
 		return nil
 	}
@@ -196,7 +201,7 @@ func (r *raw) Receive() ([]byte, time.Duration) {
 			continue
 		}
 		if !is4(l.local) {
-			header{src: addrOf(from), dst: l.local, proto: l.proto}.append(l.buf[:0], len(data))
+			header{src: addrOf(from), dst: l.local, proto: l.proto, ttl: l.hopLimit}.append(l.buf[:0], len(data))
 			data = l.buf[:header6Size+len(data)]
 		}
 		return data, age

@@ -9,7 +9,7 @@ func Damaged(b []byte) bool {
 	return ok && h.proto == protoICMP4 && checksum(sum(message)) != 0
 }
 
-// Stamp helps to tell who wrote a reply, whatever address it bears. It is zero for IPv6, whose raw sockets give no header.
+// Stamp helps to tell who wrote a reply, whatever address it bears.
 type Stamp struct {
 	// TTL is what the reply had left, and Reset says that it is a TCP reset.
 	TTL   uint8
@@ -20,7 +20,7 @@ type Stamp struct {
 func StampOf(b []byte) Stamp {
 	const flagsAt, reset = 13, 0x04
 	h, segment, ok := parseIP(b)
-	if !ok || !is4(h.dst) {
+	if !ok || h.ttl == 0 {
 		return Stamp{}
 	}
 	return Stamp{TTL: h.ttl, Reset: h.proto == protoTCP && len(segment) >= tcpSize && segment[flagsAt]&reset != 0}
@@ -44,7 +44,7 @@ func (f Flow) Parse(b []byte) (Reply, bool) {
 		if len(segment) >= digestAt+digestSize && be.Uint16(segment[digestAt:]) != digestOf(h.src) {
 			arrived.Dest, arrived.digest = route.Silent, be.Uint16(segment[digestAt:])
 		}
-		return arrived, f.pings().Protocol == ICMP && be.Uint16(segment[4:]) == f.pings().SourcePort || f.isGuestPort(be.Uint16(segment[4:]))
+		return arrived, be.Uint16(segment[4:]) == f.pings().SourcePort || f.isGuestPort(be.Uint16(segment[4:]))
 	case segment[0] == fam.expired && segment[1] == 0, segment[0] == fam.unreachable:
 		return f.parseError(h, segment)
 	}

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/store/watchlist"
 )
 
@@ -50,8 +49,6 @@ func ParseWatchlistRow(row *api.WatchlistRow) (r watchlist.Row, err error) {
 	}
 	if r.Shape, err = ParsePackets(row.GetPackets()); err == nil && r.Shape == nil && r.Interval == 0 {
 		err = errors.New("a row needs an interval, a protocol or a size")
-	} else if err == nil && r.Shape != nil && r.Shape.Protocol == probe.UDP && r.Interval != 0 {
-		err = errors.New("udp cannot have an interval, since hosts ration their replies to it and a sound path would read dark: use icmp or tcp, or leave the interval out")
 	}
 	return r, err
 }
