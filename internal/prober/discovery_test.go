@@ -1,7 +1,6 @@
 package prober
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -43,20 +42,12 @@ func onWire(t testing.TB, n *network.Network, vp int) *world {
 }
 
 // discoverAll measures every destination in random order, and returns the probes a path and the share that are right.
-func discoverAll(t testing.TB, n *network.Network, vp int, hints bool) (probes, right float64) {
+func discoverAll(t testing.TB, n *network.Network, vp int) (probes, right float64) {
 	w := onWire(t, n, vp)
 	todo, found, done := w.rand.Perm(len(n.Dests)), make([]*route.Route, len(n.Dests)), 0
 	for done < len(n.Dests) {
 		for len(todo) > 0 && w.core.backlog.Other+20*len(w.orders) < 1000 {
-			o := probe.Order{Kind: probe.Trace, Purpose: probe.Discover, Dest: n.Dests[todo[0]]}
-			for d := 1; d < 200 && hints && o.Known == nil; d++ {
-				for _, near := range []int{todo[0] - d, todo[0] + d} {
-					if near >= 0 && near < len(found) && found[near] != nil {
-						o.Known = found[near]
-					}
-				}
-			}
-			w.order(o)
+			w.order(probe.Order{Kind: probe.Trace, Purpose: probe.Discover, Dest: n.Dests[todo[0]]})
 			todo = todo[1:]
 		}
 		w.run(100 * time.Millisecond)
@@ -84,13 +75,13 @@ func discoverAll(t testing.TB, n *network.Network, vp int, hints bool) (probes, 
 
 // A hop whose three probes are all lost is stored as silent, which the simulated loss does to one route in tens of thousands.
 func TestLongListIsDiscoveredRightly(t *testing.T) {
-	if probes, right := discoverAll(t, simulated(t, 4000, 20_000), 0, true); probes > 20 || right < 0.9999 {
+	if probes, right := discoverAll(t, simulated(t, 4000, 20_000), 0); probes > 16 || right < 0.9999 {
 		t.Errorf("%.1f probes a path, and %.3f%% of routes right", probes, 100*right)
 	}
 }
 
 func TestShortListIsDiscoveredExactly(t *testing.T) {
-	if _, right := discoverAll(t, simulated(t, 4000, 1000), 0, true); right != 1 {
+	if _, right := discoverAll(t, simulated(t, 4000, 1000), 0); right != 1 {
 		t.Errorf("%.2f%% of routes are right", 100*right)
 	}
 }
@@ -111,20 +102,52 @@ func TestDiscoveryTakesNoHopFromOtherPaths(t *testing.T) {
 	}
 }
 
+var discover = probe.Order{Kind: probe.Trace, Purpose: probe.Discover}
+
+// cost discovers some routes in turn, and returns the probes of the last.
+func (w *world) cost(routes ...string) (probes int) {
+	w.t.Helper()
+	for _, text := range routes {
+		w.answer, w.busy = along(path(text)), true
+		got := w.measure(discover)
+		if probes = got.probes; !got.Route.Equal(path(text)) {
+			w.t.Fatalf("%s was found as %v", text, got.Route)
+		}
+	}
+	return probes
+}
+
+func TestABranchIsAskedOnceWhenItHasComeBack(t *testing.T) {
+	const x, y = "A x C D E F Z", "A y C D E F Z"
+	if probes := warmWorld(t).cost(x, y, y, y); probes <= 7 {
+		t.Errorf("a branch that may be a change takes only %d probes", probes)
+	}
+	if probes := warmWorld(t).cost(x, y, x, y, x); probes != 7 {
+		t.Errorf("a balancer's branch takes %d probes", probes)
+	}
+}
+
+func TestASilenceIsAskedOnceUnlessItsRouterHasEverAnswered(t *testing.T) {
+	w, silent := warmWorld(t), slices.Repeat([]string{"A * * D E Z"}, 9)
+	if probes := w.cost(silent...); probes != 6 {
+		t.Errorf("a known silence takes %d probes", probes)
+	}
+	w.cost("A * C D E Z")
+	if w.cost(silent...); len(slices.DeleteFunc(w.sent, func(p sentProbe) bool { return p.TTL != 3 })) != fullTries {
+		t.Errorf("a router that has answered is asked %d times", len(w.sent))
+	}
+}
+
 // BenchmarkDiscovery finds all routes of four vantage points of a full-size network, from nothing.
 func BenchmarkDiscovery(b *testing.B) {
 	n := simulated(b, 200_000, 250_000)
-	for _, hints := range []bool{false, true} {
-		b.Run(fmt.Sprint("hints=", hints), func(b *testing.B) {
-			for b.Loop() {
-				var probes, right float64
-				for vp := range n.VPs {
-					p, r := discoverAll(b, n, vp, hints)
-					probes, right = probes+p/4, right+r/4
-				}
-				b.ReportMetric(probes, "probes/path")
-				b.ReportMetric(100*right, "%right")
-			}
-		})
+	for b.Loop() {
+		var probes, right float64
+		for vp := range n.VPs {
+			p, r := discoverAll(b, n, vp)
+			probes, right = probes+p/4, right+r/4
+		}
+		b.ReportMetric(probes, "probes/path")
+		b.ReportMetric(100*right, "%right")
 	}
 }
