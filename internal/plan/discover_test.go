@@ -1,11 +1,13 @@
 package plan_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -74,6 +76,32 @@ func TestADiscoveryLeavesTheWatchThePartOfThePathsThatAreKnown(t *testing.T) {
 		known, all := w.probes(since, func(p sentProbe) bool { return p.dest < w.cfg.dests }), w.probes(since, func(sentProbe) bool { return true })
 		if budget := 60 * w.cfg.budget; known < budget*45/100 || all-known < budget*45/100 {
 			w.Errorf("of %d probes, known paths had %d and new ones %d", budget, known, all-known)
+		}
+	})
+}
+
+func TestHeavyDestinationsAreDiscoveredFirstAndWeightlessOnesLast(t *testing.T) {
+	play(t, setup{vps: 1, dests: 100}, func(w *world) {
+		const added, each = 1500, 60
+		var labels []catalog.Labelled
+		for i := range 3 * each {
+			labels = append(labels, catalog.Labelled{Dest: path{dest: w.cfg.dests + i}.addr(), Labels: map[string]string{catalog.WeightLabel: []string{"0", "10", "1000"}[i/each]}})
+		}
+		w.tell(catalog.Entry{Labels: labels})
+		w.run(warmUp)
+		w.addUnknown(added)
+		w.run(time.Minute)
+		var groups []int
+		for _, o := range w.started {
+			if o.Purpose == probe.Discover {
+				groups = append(groups, min((o.dest-w.cfg.dests)/each, 3))
+			}
+		}
+		count := func(from, to, group int) int {
+			return len(slices.DeleteFunc(slices.Clone(groups[from:to]), func(g int) bool { return g != group }))
+		}
+		if first, next, last := count(0, each, 2), count(each, 2*each, 1), count(0, len(groups), 0); first < each*3/4 || next < each*2/3 || last > 0 {
+			w.Errorf("of %d discoveries, %d and %d were in their turn, and %d of no weight", len(groups), first, next, last)
 		}
 	})
 }

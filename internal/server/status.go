@@ -257,8 +257,9 @@ func (v *survey) summarise(vps []*api.VantagePoint, res *api.GetStatusResponse) 
 		if vp.GetOnline() {
 			res.VantagePointsOnline++
 		}
-		rate := v.probersOf(int(vp.GetShard()))[route.VP(vp.GetName())].Rate(int(vp.GetBudget()))
-		res.DiscoveryLeftS = max(res.DiscoveryLeftS, plan.DiscoveryTime(int(vp.GetPaths()), int(vp.GetUnroutedPaths()), rate).Seconds())
+		prober, unrouted := v.probersOf(int(vp.GetShard()))[route.VP(vp.GetName())], int(vp.GetUnroutedPaths())
+		rate := prober.Rate(int(vp.GetBudget()))
+		res.DiscoveryLeftS = max(res.DiscoveryLeftS, prober.Discovery.Left(unrouted, plan.DiscoveryTime(int(vp.GetPaths()), unrouted, rate)).Seconds())
 		if res.GetStrategy() == lead.OwnStrategy {
 			res.RecheckBoundS = max(res.RecheckBoundS, plan.RecheckBound(int(vp.GetPaths()), rate).Seconds())
 		}

@@ -81,7 +81,9 @@ func totals(t table, s *api.GetStatusResponse) {
 	t.row("Paths", Number(s.GetPaths()))
 	if s.GetUnroutedPaths() > 0 {
 		// The last few may never get a route, so a short wait is not promised.
-		t.row("Discovery", Count(s.GetUnroutedPaths(), "path")+" to go"+either(s.GetDiscoveryLeftS() < 60, "", ", about "+seconds(s.GetDiscoveryLeftS())))
+		done := 100 * (s.GetPaths() - min(s.GetUnroutedPaths(), s.GetPaths())) / max(s.GetPaths(), 1)
+		t.row("Discovery", Count(s.GetUnroutedPaths(), "path")+" to go"+
+			either(s.GetDiscoveryLeftS() < 60, "", fmt.Sprintf(", about %s; %d%% done", seconds(s.GetDiscoveryLeftS()), done)))
 	}
 	if s.GetRecheckBoundS() > 0 {
 		t.row("Every path checked", "within "+seconds(s.GetRecheckBoundS())+

@@ -19,7 +19,7 @@ import (
 const rediscoverShare = 0.05
 
 // discoveryCost is how many probes it takes to discover one route, by the prober's BenchmarkDiscovery.
-const discoveryCost = 28
+const discoveryCost = 22
 
 // watchBesideDiscovery returns the watch's part of the budget during a discovery. That is the part of the paths that are known,
 // so each is watched as it will be afterwards. It stops at a half, or the last paths would never be found.
@@ -58,9 +58,12 @@ func (p *Routine) discoveries(now route.Time, v *Beat) func() (spend.Task, bool)
 		v.barren.And(untried)
 		untried = roaring.AndNot(untried, &v.barren)
 	}
-	again := v.forBarren.Limit(now, rediscoverShare, v.Budget(), func() (spend.Task, bool) { return p.discoverOne(now, v, &v.barren) })
+	again := v.forBarren.Limit(now, rediscoverShare, v.Budget(), func() (spend.Task, bool) {
+		return p.discoverOne(now, v, func() (routeset.Dest, bool) { return p.drawFree(v, &v.barren) }, false)
+	})
+	draw := p.byRank(v, untried)
 	return func() (spend.Task, bool) {
-		if t, ok := p.discoverOne(now, v, untried); ok {
+		if t, ok := p.discoverOne(now, v, draw, true); ok {
 			return t, true
 		}
 		return again()
@@ -71,17 +74,25 @@ func (p *Routine) discoveries(now route.Time, v *Beat) func() (spend.Task, bool)
 var anywhere = route.AddrOf(netip.IPv6Loopback())
 
 // discoverOne takes a new path to cross the same routers as the last, or for a first one as the shard's last.
-func (p *Routine) discoverOne(now route.Time, v *Beat, among *roaring.Bitmap) (spend.Task, bool) {
+func (p *Routine) discoverOne(now route.Time, v *Beat, draw func() (routeset.Dest, bool), due bool) (spend.Task, bool) {
 	likely := v.latest.Hops
 	if len(likely) == 0 {
 		likely = append([]route.Addr{anywhere}, p.latest.Hops...)
 	}
-	for i := 0; i < spend.Refusals && !among.IsEmpty(); i++ {
-		if d := term.Some(p.rng, among); v.MayProbe(d) {
-			return p.spend.Discovery(now, d, likely, among != &v.barren)
-		}
+	if d, ok := draw(); ok {
+		return p.spend.Discovery(now, d, likely, due)
 	}
 	return spend.Task{}, false
+}
+
+// drawFree looks for one of some paths that may be probed now.
+func (p *Routine) drawFree(v *Beat, among *roaring.Bitmap) (routeset.Dest, bool) {
+	for i := 0; i < spend.Refusals && !among.IsEmpty(); i++ {
+		if d := term.Some(p.rng, among); v.MayProbe(d) {
+			return d, true
+		}
+	}
+	return 0, false
 }
 
 // noteDiscovery takes in a trace, and reports whether its path has a route now.

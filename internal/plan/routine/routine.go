@@ -42,6 +42,7 @@ type Routine struct {
 	vantages []*Beat
 	// latest is the route that any of them last discovered.
 	latest route.Route
+	ranks  ranks
 	// nextDeck is when another may be drawn.
 	nextDeck route.Time
 	// listed holds the watchlist's destinations, and listedPacer spaces their traces at each router.

@@ -19,7 +19,8 @@ type Prober struct {
 	Problem string
 	About   probe.About
 	// Withheld is its latest SyncRequest.Withheld.
-	Withheld int
+	Withheld  int
+	Discovery Discovery
 	// Rival is when another process last asked for the lease and was refused.
 	Rival route.Time
 	// Excused is the last time at which no result could be expected: it was new, paused or without paths.
@@ -206,6 +207,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	if p.Withheld = call.Withheld; policy.Paused || vp.Routes.Tracked().IsEmpty() || p.Excused == 0 && vp.LastResult == 0 {
 		p.Excused = now.Time
 	}
+	p.Discovery.note(now.Time, vp.Routes.Unrouted().GetCardinality(), policy.Paused)
 
 	// Plan only on everything that the prober has measured, and knowing everything that it is about to.
 	// Having seen this term, it takes no more orders from an earlier leader.
