@@ -79,6 +79,8 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [One prober at a time, and one clock](lease-and-clock.md)
 - [Paths that are exposed to another branch's fault](exposed.md)
 - [The watchlist](watchlist.md)
+- [Silent witnesses, forged resets, and packets that do not fit](silent-witnesses.md)
+- [Discovering a path for 22 probes](cheap-discovery.md)
 - [Routers that traces do not show](hidden-cores.md)
 - [A prober that has no planner](watching-on.md)
 - [Not looking is never an all-clear](not-looking.md)
