@@ -78,6 +78,7 @@ type Planner struct {
 	drawn    *Drawing
 	mail     mail
 	tidied   route.Time
+	turn     int
 }
 
 // New returns a planner that carries on from state.
@@ -189,10 +190,10 @@ func (p *Planner) observe(now route.Time, f *shard.Finding) {
 // Decide returns what the shard must commit.
 func (p *Planner) Decide(now route.Time) shard.Decisions {
 	p.refresh(now)
-	p.term.BeginSlice()
 	p.scene.CountLostTime(now)
 	p.triage.Run(now)
 	p.bgp.Review(now)
+	p.term.BeginSlice()
 	p.pursue(now)
 	p.undo.SpotCheck(now)
 	if now.Sub(p.tidied) >= 10*time.Second {

@@ -9,8 +9,8 @@ import (
 )
 
 // turnLength is how long a planner keeps a core while others may be waiting for it.
-// One that is deciding keeps it for longer: orders only bring more results to decide on.
-const turnLength, decidingTurn = time.Millisecond, 3 * time.Millisecond
+// Work that pauses more often than this gets no less of the cores for it.
+const turnLength = 10 * time.Millisecond
 
 // task is something to do on the planner's goroutine.
 type task struct {
@@ -55,20 +55,18 @@ func (o *office) plan() {
 	defer ticks.Stop()
 	life, end := context.WithCancel(o.term.ctx)
 	defer end()
-	var seat <-chan struct{}
 	routers := o.newCanvass()
+	decided, heard := o.server.metrics.PlannerGaps("decide"), o.server.metrics.PlannerGaps("pool")
+	hear := func(a answer) {
+		_ = o.planning(func() { o.lead.Hear(r.now(), a.sent, a.news) })
+		heard()
+	}
 	for {
-		if seat == nil && o.lead.Due(r.now()) {
-			seat = queueFor(life, o.server.deciders)
-		}
 		select {
 		case <-o.term.ctx.Done():
 			return
-		case <-seat:
-			seat = nil
-			o.decide()
 		case a := <-answers:
-			_ = o.planning(func() { o.lead.Hear(r.now(), a.sent, a.news) })
+			hear(a)
 		case a := <-routers.answers:
 			routers.hear(a)
 		case task := <-o.tasks:
@@ -76,34 +74,29 @@ func (o *office) plan() {
 		case <-o.stored:
 		case <-ticks.C:
 		}
-		_ = o.planning(func() { o.lead.Plan(r.now()) }) // if the term is over, so is the loop
+		// A busy loop always has something else to select.
+		for range len(answers) {
+			hear(<-answers)
+		}
+		for range len(routers.answers) {
+			routers.hear(<-routers.answers)
+		}
+		if o.lead.Due(r.now()) {
+			o.decide()
+			decided()
+		}
+		_ = o.planning(func() { // if the term is over, so is the loop
+			if o.lead.Plan(r.now()) {
+				o.stored.raise()
+			}
+		})
 		o.planned.raise()
 		o.report(answers)
 		routers.ask(life)
 	}
 }
 
-// queueFor keeps a place in line for a seat while the caller does other work. Whoever receives from the result has the seat.
-func queueFor(ctx context.Context, seats chan struct{}) <-chan struct{} {
-	seated := make(chan struct{})
-	go func() {
-		select {
-		case seats <- struct{}{}:
-		case <-ctx.Done():
-			return
-		}
-		select {
-		case seated <- struct{}{}:
-		case <-ctx.Done():
-			<-seats
-		}
-	}()
-	return seated
-}
-
-// decide holds one of the server's seats for deciding.
 func (o *office) decide() {
-	defer func() { <-o.server.deciders }()
 	o.deciding.Store(true)
 	defer o.deciding.Store(false)
 	_ = o.planning(func() { o.lead.Decide(o.server.replicas.now()) })
@@ -142,7 +135,7 @@ func (o *office) endTurn() { <-o.server.planners }
 // Once the term is over the state may be another, so the planner's goroutine ends here.
 func (o *office) pause() time.Duration {
 	o.shard.group.RUnlock()
-	if had := time.Since(o.turnBegan); had > decidingTurn || had > turnLength && !o.deciding.Load() {
+	if time.Since(o.turnBegan) > turnLength {
 		o.endTurn()
 		o.awaitTurn()
 	}

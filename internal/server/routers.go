@@ -35,7 +35,7 @@ type routersAnswer struct {
 }
 
 func (o *office) newCanvass() *canvass {
-	return &canvass{o: o, answers: make(chan routersAnswer), asking: map[string]bool{}}
+	return &canvass{o: o, answers: make(chan routersAnswer, 16), asking: map[string]bool{}}
 }
 
 // ask starts the calls that are due.

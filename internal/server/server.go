@@ -61,9 +61,9 @@ type Server struct {
 	adder atomic.Pointer[lead.Adder]
 	// mirror serves the shards that it leads.
 	mirror lead.Mirror
-	// planners bounds those that run at once to three eighths of the cores. They all get the same news together, and
-	// Go looks for what has come from the network only on an idle core. deciders keeps some of those cores for making orders.
-	planners, deciders chan struct{}
+	// planners bounds those that run at once to half of the cores. They all get the same news together, and
+	// Go looks for what has come from the network only on an idle core.
+	planners chan struct{}
 	// metering keeps the shards' meters, which are all read at once, to one core.
 	metering sync.Mutex
 	limits   limits
@@ -85,8 +85,7 @@ func Open(cfg Config) (*Server, error) {
 	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.peerTLS, cfg.Dial), limits: newLimits(), door: admit.New(0)}
 	s.unstarted = make(chan *leader, replica.MaxShards)
 	s.started = route.TimeOf(time.Now())
-	s.planners = make(chan struct{}, (3*runtime.GOMAXPROCS(0)+7)/8)
-	s.deciders = make(chan struct{}, (runtime.GOMAXPROCS(0)+3)/4)
+	s.planners = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
 	s.Desk = oncall.New(s, func(read func(*catalog.State)) { s.replicas.Catalog(read) }, cfg.Log)
 	if err := s.SetAlerts(cfg.Alerts); err != nil {
 		return nil, err

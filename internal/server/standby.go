@@ -61,7 +61,7 @@ func (l *leader) prepare(ctx context.Context) {
 	case !l.shard.group.Next():
 		l.drawing.Store(nil)
 	// A failover leaves other shards without a successor just when the planners here have most to do.
-	case s.replicas.probing() && len(s.deciders) < cap(s.deciders):
+	case s.replicas.probing() && len(s.planners) < cap(s.planners):
 		var drawing sync.WaitGroup // a pause may end its goroutine
 		drawing.Go(func() { _ = s.contain("planner", func() { l.draw(ctx) }, "shard", l.shard.index) })
 		drawing.Wait()

@@ -28,6 +28,8 @@ type Inquiry struct {
 
 	// books holds, while it is gathered, the detours of other events as they were at its onset.
 	books map[event.ID]*detour.Excerpt
+	// kin spares it most predictions meanwhile.
+	kin *detour.Kin
 
 	// listed says that the ledger had the site already, so that paths were checked at it.
 	listed bool
@@ -93,6 +95,7 @@ func (q *Inquiry) restart(until route.Time) {
 func (q *Inquiry) step(now route.Time) {
 	p := q.e.p
 	for len(q.parts) < len(p.scene.Vantages()) && p.HasTime() {
+		q.kin = &detour.Kin{Stem: q.stem}
 		q.gather(now, p.scene.Vantages()[len(q.parts)])
 		q.stale = true
 		p.Pause()
@@ -101,7 +104,7 @@ func (q *Inquiry) step(now route.Time) {
 		return
 	}
 	clear(q.books)
-	q.movers = nil
+	q.movers, q.kin = nil, nil
 	q.regroup()
 	q.shed(now)
 	every := max(150*time.Millisecond, time.Duration(q.groups)*q.leisure(), min(now.Sub(max(q.Seen, q.Restarted))/100, 5*time.Second))

@@ -43,7 +43,7 @@ func (q *Inquiry) routeAtOnset(a *report.Account, d routeset.Dest, later func() 
 	}
 	if a.Foreign(d) && q.mayBeMoved(a, d) && !slices.ContainsFunc(later(), func(o *report.Account) bool { return o.Reports(d) }) {
 		p.Worked(50)
-		guess := p.State.BestGuess(v.VantagePoint, d)
+		guess := p.State.BestGuess(v.VantagePoint, d, q.kin)
 		if !guess.Route.Crosses(q.Cell.Hop) && q.Cell.Wide() && !q.Implied {
 			if earlier := q.detourAtOnset(v, d, r); earlier.Crosses(q.Cell.Hop) {
 				guess.Route, guess.Choices, guess.Evidence = earlier.Route, earlier.Choices, shard.Predicted
@@ -54,6 +54,27 @@ func (q *Inquiry) routeAtOnset(a *report.Account, d routeset.Dest, later func() 
 		}
 	}
 	return r
+}
+
+// stem returns how much of a route decides where a detour crosses the site's hop: up to its last AS, unless the hop lies there.
+func (q *Inquiry) stem(r route.Route) int {
+	atlas, n := q.e.p.Atlas, len(r.Hops)
+	for n > 0 && !r.Hops[n-1].Answers() {
+		n--
+	}
+	if n == 0 {
+		return len(r.Hops)
+	}
+	last := atlas.AS(r.Hops[n-1])
+	if last == 0 || last == atlas.AS(q.Cell.Hop) {
+		return len(r.Hops)
+	}
+	for i := n - 1; i > 0 && (!r.Hops[i-1].Answers() || atlas.AS(r.Hops[i-1]) == last); i-- {
+		if r.Hops[i-1].Answers() {
+			n = i
+		}
+	}
+	return n
 }
 
 // sharedTrace reports whether the trace that an earlier event took a path by showed this site's move too, before there was a site.
@@ -109,7 +130,7 @@ func (q *Inquiry) detourAtOnset(v *scene.Vantage, d routeset.Dest, from route.Ro
 		q.books[l.ID] = l.Detours.Without(joined, q.Cell.Hop)
 		q.e.p.Worked(uint64(2 * l.Detours.Len()))
 	}
-	guess, _ := q.books[l.ID].Predict(detour.Path{VP: v.Name, Old: from})
+	guess, _ := q.kin.Predict(q.books[l.ID], detour.Path{VP: v.Name, Old: from})
 	return guess
 }
 

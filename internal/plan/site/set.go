@@ -35,6 +35,8 @@ type Set struct {
 	traces pace.Forecast
 	// refreshed is when the word last was.
 	refreshed route.Time
+	// turn is the site that is the first to be worked on.
+	turn int
 	// wrong is the errors to be expected at all the sites.
 	wrong float64
 	// pooled says that the word has the classes of all shards.
@@ -134,8 +136,9 @@ func (e *Set) Step(now route.Time) {
 	for _, q := range e.inquiries {
 		e.wrong += q.wrong
 	}
-	for _, q := range e.inquiries {
-		q.step(now)
+	inquiries := e.inquiries
+	for i := range e.p.InTurn(&e.turn, len(inquiries)) {
+		inquiries[i].step(now)
 	}
 }
 

@@ -3,6 +3,7 @@
 package term
 
 import (
+	"iter"
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
@@ -41,12 +42,14 @@ type Term struct {
 	OnPause func() time.Duration
 
 	work, sliceEnd uint64
+	// paused is the latest of OnPause's times, and sliceLimit the one at which the slice ends however little was done.
+	paused, sliceLimit time.Duration
 }
 
 // Pause marks a point at which the shard may change.
 func (t *Term) Pause() {
 	if t.OnPause != nil {
-		t.OnPause()
+		t.paused = t.OnPause()
 	}
 }
 
@@ -57,13 +60,31 @@ func (t *Term) Worked(n uint64) { t.work += n }
 func (t *Term) Work() uint64 { return t.work }
 
 // BeginSlice begins the work of one round of decisions.
-func (t *Term) BeginSlice() { t.sliceEnd = t.work + slice }
+func (t *Term) BeginSlice() {
+	t.Pause()
+	t.sliceEnd, t.sliceLimit = t.work+slice, t.paused+sliceTime
+}
 
 // HasTime reports whether any of the slice is left.
-func (t *Term) HasTime() bool { return t.work < t.sliceEnd }
+func (t *Term) HasTime() bool { return t.work < t.sliceEnd && t.paused < t.sliceLimit }
+
+// InTurn yields the indexes of n jobs that share the slice. If it runs out, the next job is the first to have the next slice.
+func (t *Term) InTurn(turn *int, n int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		first, had := *turn, t.HasTime()
+		if had {
+			*turn = 0
+		}
+		for i := first; i < first+n && yield(i%n); i++ {
+			if had && !t.HasTime() {
+				had, *turn = false, i%n+1
+			}
+		}
+	}
+}
 
 // Router returns the router that a hop is an address of.
 func (t *Term) Router(hop route.Addr) routeset.HopID { return t.Atlas.Router(t.Atlas.ID(hop)) }
 
-// slice bounds the work of one Decide to some tens of milliseconds, since orders wait for it.
-const slice = 400_000
+// Orders and the pool wait for a Decide. slice bounds its work, and sliceTime its time on a server that is short of cores.
+const slice, sliceTime = 400_000, 40 * time.Millisecond

@@ -2,6 +2,7 @@ package lead
 
 import (
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/igp"
 	"changewatch.dev/changewatch/internal/plan"
@@ -17,6 +18,8 @@ import (
 type planning struct {
 	Planner
 	decided, reported lease.Mono
+	// yielded is when Plan last left probers waiting, if it has yet to catch up with them.
+	yielded lease.Mono
 	// calling is set from a Report until its Hear.
 	calling bool
 	// learnt is set once the planner has had the catalog's events. The numbers say how much else it has had.
@@ -124,8 +127,17 @@ func (l *Leader) pause() lease.Mono {
 	return l.cfg.Plan.Pause()
 }
 
+// planSlice is how long orders keep decisions and the pool waiting. A roll call lasts seconds, and takes several turns of each.
+const planSlice = 10 * time.Millisecond
+
 // Plan gives the planner the results that have been stored, and has it make orders for the probers that asked.
-func (l *Leader) Plan(now Now) {
+// It reports whether some must wait for the next call. However slow the other work is, orders get half of the time.
+func (l *Leader) Plan(now Now) (more bool) {
+	slice := planSlice
+	if l.planning.yielded != 0 {
+		slice = max(slice, now.Mono-l.planning.yielded)
+	}
+	l.planning.yielded = 0
 	var hungry []*Prober
 	var tracing [][]route.Addr // taken before the results, so that no path is let go ahead of its trace's
 	l.tray.with(func() {
@@ -135,6 +147,8 @@ func (l *Leader) Plan(now Now) {
 		}
 	})
 	l.observe(now.Time)
+	began := l.pause()
+	slice = max(slice, began-now.Mono)
 	for i, p := range hungry {
 		var w want
 		var inHand []route.Addr
@@ -149,7 +163,13 @@ func (l *Leader) Plan(now Now) {
 		// On a busy server this is long after the call began, and orders that seem old are dropped.
 		made := max(now.Mono, l.pause())
 		l.tray.with(func() { p.orders, p.ordered, p.want = append(p.orders, orders...), made, nil })
+		if rest := hungry[i+1:]; len(rest) > 0 && began != 0 && made-began >= slice {
+			l.planning.yielded = made
+			l.tray.with(func() { l.tray.hungry = append(rest, l.tray.hungry...) })
+			return true
+		}
 	}
+	return false
 }
 
 // Due reports whether it is time to Decide.

@@ -1,11 +1,14 @@
 package lead
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan"
+	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
+	"changewatch.dev/changewatch/internal/route"
 )
 
 // slowCluster has a planner in each of whose pauses a hook runs, as the other loop would.
@@ -38,6 +41,37 @@ func TestOrdersThatWereLongInTheMakingAreDelivered(t *testing.T) {
 	paused = func() { c.mono, paused = c.mono+3*ordersKeep, nil }
 	if c.leader.Plan(c.now()); len(p.call(c)) == 0 {
 		t.Error("the prober got no orders")
+	}
+}
+
+func TestSlowOrdersLetOtherWorkGoBetweenProbers(t *testing.T) {
+	var paused func()
+	c, first := slowCluster(t, &paused)
+	callers := []*caller{first}
+	for i, vp := range []route.VP{"b", "c", "d", "e"} {
+		p := &caller{Holder: lease.NewHolder(vp, probe.Process{Nonce: uint64(i + 2), Seat: string(vp)}, 0)}
+		for range 3 {
+			p.accept(c, c.round(p.request(c))[0])
+		}
+		callers = append(callers, p)
+	}
+	for _, p := range callers {
+		p.call(c)
+	}
+	paused = func() { c.mono += planSlice }
+	waiting := func() (vps []route.VP) {
+		for _, p := range c.leader.tray.hungry {
+			vps = append(vps, p.want.vp.Name)
+		}
+		return vps
+	}
+	if more := c.leader.Plan(c.now()); !more || !slices.Equal(waiting(), []route.VP{"b", "c", "d", "e"}) {
+		t.Fatalf("after one slice, more is %v and %v wait", more, waiting())
+	}
+	first.call(c)
+	c.mono += 3 * planSlice // a slow decision, for which orders get as long again
+	if c.leader.Plan(c.now()); !slices.Equal(waiting(), []route.VP{"e", "vp"}) {
+		t.Errorf("after the next, %v wait", waiting())
 	}
 }
 

@@ -23,6 +23,7 @@ type Metrics struct {
 	latency  *prometheus.HistogramVec
 	waited   prometheus.Histogram
 	held     prometheus.Histogram
+	planned  *prometheus.HistogramVec
 	inForce  prometheus.Gauge
 }
 
@@ -51,6 +52,9 @@ func New(s Server, more ...prometheus.Collector) *Metrics {
 		held: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "changewatch_lock_held_seconds", Help: "How long each log entry, checkpoint or load kept them out.", Buckets: seconds,
 		}),
+		planned: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "changewatch_planner_gap_seconds", Help: "The time between a shard's decisions, or its calls to the pool. Events are found late if these take seconds.", Buckets: seconds,
+		}, []string{"work"}),
 		inForce: prometheus.NewGauge(prometheus.GaugeOpts{
 			Name: "changewatch_config_in_force", Help: "1 if the last reload succeeded, and its lists have reached the cluster.",
 		}),
@@ -59,7 +63,7 @@ func New(s Server, more ...prometheus.Collector) *Metrics {
 	m.panics.WithLabelValues("planner") // a series that begins at 1 shows no increase
 	m.panics.WithLabelValues("pool")
 	m.registry.MustRegister(more...)
-	m.registry.MustRegister(m.calls, m.peers, m.panics, m.latency, m.waited, m.held, m.inForce, cluster{s},
+	m.registry.MustRegister(m.calls, m.peers, m.panics, m.latency, m.waited, m.held, m.planned, m.inForce, cluster{s},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
@@ -83,6 +87,16 @@ func (m *Metrics) ConfigInForce(ok bool) { m.inForce.Set(one(ok)) }
 func (m *Metrics) Locked(waited, held time.Duration) {
 	m.waited.Observe(waited.Seconds())
 	m.held.Observe(held.Seconds())
+}
+
+// PlannerGaps returns a function to call each time that one planner does some work.
+func (m *Metrics) PlannerGaps(work string) func() {
+	gaps, last := m.planned.WithLabelValues(work), time.Now()
+	return func() {
+		now := time.Now()
+		gaps.Observe(now.Sub(last).Seconds())
+		last = now
+	}
 }
 
 // Panicked counts the end of a planner or a pool.

@@ -192,7 +192,9 @@ func predicted(p detour.Prediction) Served {
 func (s *State) Prediction(vp *VantagePoint, d routeset.Dest) Served { return vp.predict(d, guessNew) }
 
 // BestGuess is Prediction with nothing withheld. It is for choosing what to probe, and no answer.
-func (s *State) BestGuess(vp *VantagePoint, d routeset.Dest) Served { return vp.predict(d, likeliest) }
+func (s *State) BestGuess(vp *VantagePoint, d routeset.Dest, kin *detour.Kin) Served {
+	return vp.predict(d, likeliest(kin))
+}
 
 func (v *VantagePoint) predict(d routeset.Dest, how guesser) Served {
 	reporting := v.reporting(d)

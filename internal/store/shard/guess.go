@@ -11,12 +11,14 @@ import (
 // guesser predicts the new route of a path that has not been traced on it. seen may have no TTL.
 type guesser func(book *detour.Book, path detour.Path, seen Doubt) Served
 
-func likeliest(book *detour.Book, path detour.Path, seen Doubt) Served {
-	path.TTL, path.Hop = seen.TTL, seen.Hop
-	if guess, ok := book.Predict(path); ok {
-		return predicted(guess)
+func likeliest(kin *detour.Kin) guesser {
+	return func(book *detour.Book, path detour.Path, seen Doubt) Served {
+		path.TTL, path.Hop = seen.TTL, seen.Hop
+		if guess, ok := kin.Predict(book, path); ok {
+			return predicted(guess)
+		}
+		return Served{}
 	}
-	return Served{}
 }
 
 // guessNew is the guesser for answers. The path's own check outranks any other path's trace,
