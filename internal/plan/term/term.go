@@ -3,6 +3,7 @@
 package term
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -42,14 +43,15 @@ type Term struct {
 	OnPause func() time.Duration
 
 	work, sliceEnd uint64
-	// paused is the latest of OnPause's times, and sliceLimit the one at which the slice ends however little was done.
-	paused, sliceLimit time.Duration
+	// firstPause and lastPause are OnPause's times in this slice, or zero.
+	firstPause, lastPause time.Duration
 }
 
 // Pause marks a point at which the shard may change.
 func (t *Term) Pause() {
 	if t.OnPause != nil {
-		t.paused = t.OnPause()
+		t.lastPause = t.OnPause()
+		t.firstPause = cmp.Or(t.firstPause, t.lastPause)
 	}
 }
 
@@ -60,13 +62,10 @@ func (t *Term) Worked(n uint64) { t.work += n }
 func (t *Term) Work() uint64 { return t.work }
 
 // BeginSlice begins the work of one round of decisions.
-func (t *Term) BeginSlice() {
-	t.Pause()
-	t.sliceEnd, t.sliceLimit = t.work+slice, t.paused+sliceTime
-}
+func (t *Term) BeginSlice() { t.sliceEnd, t.firstPause, t.lastPause = t.work+slice, 0, 0 }
 
 // HasTime reports whether any of the slice is left.
-func (t *Term) HasTime() bool { return t.work < t.sliceEnd && t.paused < t.sliceLimit }
+func (t *Term) HasTime() bool { return t.work < t.sliceEnd && t.lastPause-t.firstPause < sliceTime }
 
 // InTurn yields the indexes of n jobs that share the slice. If it runs out, the next job is the first to have the next slice.
 func (t *Term) InTurn(turn *int, n int) iter.Seq[int] {

@@ -7,11 +7,11 @@ import (
 )
 
 func TestJobsThatEachOutlastTheSliceAllGetOne(t *testing.T) {
-	var clock time.Duration
+	clock := time.Hour
 	term := Term{OnPause: func() time.Duration { return clock }}
 	for name, outlast := range map[string]func(){
 		"by work": func() { term.Worked(slice) },
-		"by time": func() { clock += sliceTime; term.Pause() },
+		"by time": func() { term.Pause(); clock += sliceTime; term.Pause() },
 	} {
 		var turn int
 		var served []int
