@@ -63,6 +63,22 @@ A link counts while both its routers list it. These do not make one leave:
 | BGP-LS | gobgpd 4.12.0 held the session and made every byte: live in `tunnel-bgpls`, and recorded for the tests, which also damage those bytes | Its links were typed in, since FRR 8.4 cannot export them. It shares its codec with ours. No router's own BGP-LS has been read |
 | The tunnel | VXLAN | MPLS, which the kernel lacked. An exit that answers from its port was tested only on the servers' toy network |
 
+## In the simulator
+
+Its provider forwards by code of its own, so it can judge the inference. On 60,000 paths of both IP versions, packets crossed 114,522 of its routers unseen. The topology named every one, and 7,726 more as equal-cost choices. All 106,784 that it was sure of had been crossed. That is a test in `lab/network`.
+
+[A patch](hidden-cores/in-eval.patch) gives `eval` the provider's topology under `feeds`, up to 5 s late, and runs the servers' own work on it. It is **not merged**. These runs are of [one scenario](hidden-cores/link-down.yaml) with `--shards 2`, seeds 1 to 6, and 12 vantage points. Many of their faults lie outside the provider, where nothing can change.
+
+| Fault | Seeds whose reach changed | Reach before and after, s | False events by the scorer |
+|---|---|---|---|
+| A link, with every core hidden | 1 of 6 | 24 and 12.5, with four events in place of two | 0 |
+| A router, likewise | 2 of 6 | Never and 36; 54 and 61 | 2, of 3 and 4 paths |
+| A black hole, likewise | 0 of 6 | | 0 |
+| A link, with the usual share of hidden cores | 1 of 6 | 23.5 and 23 | 0 |
+
+The scorer's truth is what traces show, so a path that moves unseen has not moved, and the topology's event is false. Stale imports are not the cause: both came again with none. That those seven paths crossed the dead router was not checked one by one.
+The scorer needs a truth for hidden moves before the feeds can have the topology. The gain is small where exits answer from their ports, as the simulator's do: probes see nearly all such failures.
+
 ## Wrong guesses
 
 - `show isis database detail` seemed enough. It names LSPs by hostnames cut to 14 bytes, and neighbours by system ID, so it needs `show isis hostname` too.
@@ -73,5 +89,7 @@ A link counts while both its routers list it. These do not make one leave:
 - A change of metric moves hidden paths, and `impact` follows it, but it opens no event.
 - Traffic-engineered tunnels, and OSPF's preference for a way inside one area, are not modelled. Only a visible hop can contradict the inference.
 - A router whose links leave over 4 s apart is several events.
+- A fault that shows on some paths and not on others is two events with one cause.
+- At the limits, drawing the map and finding 10,000 ways from 500 routers takes 2 s, once for each topology and server. Nothing was run with 100 million paths.
 - If a lost link makes paths leave the network by another router, they are in the topology's event and in one that probes find.
 - `paths --event --through` goes by visible hops alone.

@@ -35,7 +35,8 @@ func (d *Assessor) lookInside(ctx context.Context, inv inventory.Table, req *api
 	}
 	var spot igp.Spot
 	if g.Map != nil {
-		names, hops := req.GetLink(), []route.Addr(nil)
+		var hops []route.Addr
+		names := req.GetLink()
 		if req.GetHop() != "" {
 			names = []string{req.GetHop()}
 		}
