@@ -29,6 +29,8 @@ Each run had 0 to 3 wrong routes, all by a hop whose probes were lost. None had 
 | [Rations](cheap-discovery/rationed.yaml), seed 53: probes; known after 150 s | 31.6; 10.3% | 25.8; 12.8% |
 | The same: exact routes; right with their choices | 76.6%; 98.8% | **73.3%**; 98.8% |
 
+`BenchmarkDiscovery` went from 28 probes a path to 20.6. The cold starts below took 15 to 30% more processor time on a loaded machine, and found 15 to 24% more paths.
+
 **Under rations more hops are left unknown.** Asking silences three times again gave only 74.1%, so that is not most of it. Probably the core's routers, which a second look seldom asked, now get a quarter more paths a second. That was not measured.
 More paths are exact at the same time, 9.4% of all for 7.9%, and the rest are asked again later.
 
