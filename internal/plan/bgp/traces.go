@@ -71,13 +71,20 @@ func (p *Listener) Lanes(now route.Time, v *scene.Vantage, lanes []spend.Lane) [
 	if k == nil {
 		return lanes
 	}
-	if len(k.samples)+len(k.checks) > 0 {
-		lanes = append(lanes, spend.Lane{Weight: spend.LearnWeight, Next: k.sampling.Limit(now, spend.HintShare, v.Budget(), func() (spend.Task, bool) {
-			if t, ok := p.next(now, &k.checks, pace.Urgent, true); ok {
-				return t, true
-			}
-			return p.next(now, &k.samples, pace.Urgent, false)
-		})})
+	// A few samples stand for thousands of paths, so they do not take turns with the sites'.
+	sample := k.sampling.Limit(now, spend.HintShare, v.Budget(), func() (spend.Task, bool) {
+		if t, ok := p.next(now, &k.checks, pace.Urgent, true); ok {
+			return t, true
+		}
+		return p.next(now, &k.samples, pace.Urgent, false)
+	})
+	for len(k.samples)+len(k.checks) > 0 && !v.Swamped() {
+		t, ok := sample()
+		if !ok {
+			break
+		}
+		t.Ahead = true
+		v.Urge(t)
 	}
 	if len(k.unexplained)+len(k.unverified)+len(k.returns) > 0 {
 		lanes = append(lanes, spend.Lane{Weight: spend.HintWeight * spend.PerTrace, Next: k.share.Limit(now, spend.HintShare, v.Budget(), func() (spend.Task, bool) {
