@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/evidence"
 	"changewatch.dev/changewatch/internal/plan/report"
 	"changewatch.dev/changewatch/internal/plan/scene"
@@ -36,8 +37,10 @@ type Listener struct {
 
 	servers map[string]*server
 	// words are in the order in which they came.
-	words    []*word
-	kinds    map[string]*kind
+	words []*word
+	kinds map[string]*kind
+	// owners has the event of each root, as of the last review.
+	owners   map[cause.Mark]*scene.Footprint
 	roots    []*root
 	desks    map[*scene.Vantage]*desk
 	disputes map[*report.Account]*dispute
@@ -46,6 +49,8 @@ type Listener struct {
 	regroup  bool
 	// calm says that they had none. A change is then worth an event however few paths it has, and cannot be some other's remnant.
 	calm bool
+	// news counts the words that have come since then, or that were waiting for samples.
+	news int
 }
 
 // Refer has a path sampled by a site that it is a member of, and reports whether it will be.

@@ -2,13 +2,12 @@ package bgp
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
-	"time"
 
+	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/scene"
-	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
 const (
@@ -16,8 +15,8 @@ const (
 	leastTaken = 3
 	// A link that has lost so great a share of its paths has lost them all, but for stale imports and lost updates.
 	forsaken = 0.9
-	// A ripple has under one in ripplePart of its event's words. One that is younger than rippleWait may be the start of something larger.
-	ripplePart, rippleWait = 20, 3 * time.Second
+	// A ripple has under one in ripplePart of its event's words.
+	ripplePart = 10
 )
 
 // happening is the words that have one root, or those of an event's that have none of its roots.
@@ -46,7 +45,7 @@ type suitor struct {
 
 // findOwners gives each word its happening, and each happening the event that it is, if there is one yet.
 // The events' keys decide where they can, since they rest on all shards' traces, and so all shards agree.
-func (p *Listener) findOwners(now route.Time) {
+func (p *Listener) findOwners() {
 	p.calm = len(p.roots) == 0
 	p.countTakers()
 	var suitors []*suitor
@@ -56,8 +55,15 @@ func (p *Listener) findOwners(now route.Time) {
 		}
 	}
 	slices.SortStableFunc(suitors, func(a, b *suitor) int { return cmp.Compare(b.e.Size(), a.e.Size()) })
+	earlier := p.owners
+	p.owners = map[cause.Mark]*scene.Footprint{}
 	for _, r := range p.roots {
+		// Keys come and go as traces are added, so an owner stays until there is another.
 		r.of.event = cmp.Or(r.keyOf(suitors), r.mainTaker())
+		if last := earlier[r.Mark]; r.of.event == nil && last != nil && !last.Over() && p.books.ReportOf(last) != nil {
+			r.of.event = last
+		}
+		p.owners[r.Mark] = r.of.event
 	}
 	for _, k := range p.kinds {
 		p.place(k, suitors)
@@ -65,7 +71,7 @@ func (p *Listener) findOwners(now route.Time) {
 	for _, w := range p.words {
 		w.of = w.kind.of
 	}
-	p.findRipples(now, suitors)
+	p.findRipples(suitors)
 }
 
 func (p *Listener) countTakers() {
@@ -157,14 +163,19 @@ func (p *Listener) place(k *kind, suitors []*suitor) {
 	}
 }
 
-// findRipples gives an event the few other words for the destinations that it has moved from many vantage points.
+// findRipples gives an event the few other words for the origins that it has moved from many vantage points.
 // Where one AS's route has grown longer or shorter, others choose again, and their paths need never have crossed its link.
-func (p *Listener) findRipples(now route.Time, suitors []*suitor) {
+func (p *Listener) findRipples(suitors []*suitor) {
+	// movers has the vantage points from which each event has moved each origin, as bits.
+	type mover struct {
+		e    *scene.Footprint
+		from uint64
+	}
 	var strays []*word
-	movers, sizes := map[routeset.Dest][]taker{}, map[*scene.Footprint]int{}
+	movers, sizes := map[atlas.Origin][]mover{}, map[*scene.Footprint]int{}
 	for _, w := range p.words {
-		if (w.of == nil || w.of.event == nil) && now.Sub(w.at) >= rippleWait {
-			strays, movers[w.dest] = append(strays, w), nil
+		if w.of == nil || w.of.event == nil {
+			strays, movers[p.Atlas.Class(w.dest).Origin] = append(strays, w), nil
 		}
 	}
 	for _, r := range p.roots {
@@ -172,25 +183,36 @@ func (p *Listener) findRipples(now route.Time, suitors []*suitor) {
 	}
 	for i := 0; len(strays) > 0 && i < len(p.words); i++ {
 		w := p.words[i]
-		if w.of == nil || w.of.event == nil {
+		origin, bit := p.Atlas.Class(w.dest).Origin, uint64(1)<<(w.tie.v.Index%64)
+		if w.of == nil || w.of.event == nil || i > 0 && p.words[i-1].of == w.of && p.words[i-1].to == w.to && p.Atlas.Class(p.words[i-1].dest).Origin == origin {
 			continue
 		}
-		if all, wanted := movers[w.dest]; !wanted {
+		if all, wanted := movers[origin]; !wanted {
 			continue
-		} else if at := slices.IndexFunc(all, func(t taker) bool { return t.e == w.of.event }); at >= 0 {
-			all[at].n++
+		} else if at := slices.IndexFunc(all, func(m mover) bool { return m.e == w.of.event }); at >= 0 {
+			all[at].from |= bit
 		} else {
-			movers[w.dest] = append(all, taker{w.of.event, 1})
+			movers[origin] = append(all, mover{w.of.event, bit})
 		}
 	}
-	for _, w := range strays {
-		if len(movers[w.dest]) == 0 {
-			continue
+	// A happening is a ripple as a whole, or not at all.
+	type claim struct {
+		of *happening
+		by *suitor
+	}
+	claims, counts := make([]claim, len(strays)), map[claim]int{}
+	for i, w := range strays {
+		most := (min(len(p.scene.Vantages()), 64) - 1) / 4
+		for _, m := range movers[p.Atlas.Class(w.dest).Origin] {
+			if at := slices.IndexFunc(suitors, func(s *suitor) bool { return s.e == m.e }); at >= 0 && bits.OnesCount64(m.from) > most {
+				most, claims[i] = bits.OnesCount64(m.from), claim{w.of, suitors[at]}
+			}
 		}
-		most := slices.MaxFunc(movers[w.dest], func(a, b taker) int { return cmp.Compare(a.n, b.n) })
-		i := slices.IndexFunc(suitors, func(s *suitor) bool { return s.e == most.e })
-		if i >= 0 && 4*most.n >= len(p.scene.Vantages()) && (w.of == nil || ripplePart*w.of.words < sizes[most.e]) {
-			w.of = &suitors[i].rest
+		counts[claims[i]]++
+	}
+	for i, c := range claims {
+		if c.by != nil && (c.of == nil || 5*counts[c] >= 4*c.of.words && ripplePart*c.of.words < sizes[c.by.e]) {
+			strays[i].of = &c.by.rest
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/plan/watch"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/bestpath"
@@ -54,11 +55,17 @@ func (s *stratum) needed() int {
 
 // Review has the paths reported that traces vouch for, and picks the next to trace.
 func (p *Listener) Review(now route.Time) {
-	if len(p.words) == 0 || now.Sub(p.reviewed) < max(reviewEvery, time.Duration(len(p.words))*10*time.Microsecond) {
+	// A review takes about a microsecond for each word.
+	const busy, idle = 15 * time.Microsecond, 100 * time.Microsecond
+	each := idle
+	if 100*p.news > len(p.words) {
+		each = busy
+	}
+	if len(p.words) == 0 || now.Sub(p.reviewed) < max(reviewEvery, time.Duration(len(p.words))*each) {
 		return
 	}
-	while := min(now.Sub(p.reviewed), time.Second)
-	p.reviewed = now
+	while := now.Sub(p.reviewed)
+	p.reviewed, p.news = now, 0
 	p.words = slices.DeleteFunc(p.words, func(w *word) bool {
 		if now.Sub(w.at) > bestpath.Life {
 			p.forget(w)
@@ -75,7 +82,7 @@ func (p *Listener) Review(now route.Time) {
 	for _, k := range p.desks {
 		k.clear()
 	}
-	p.findOwners(now)
+	p.findOwners()
 	for _, s := range p.stratify(now) {
 		p.judge(now, s)
 		p.Pause()
@@ -147,6 +154,9 @@ func (p *Listener) judge(now route.Time, s *stratum) {
 		wanted = 0
 	} else if h.event == nil {
 		queue, wanted = &k.samples, max((samples-h.awaited+h.strata-1)/h.strata, 1-s.moved-s.awaited)
+	}
+	if s.moved < s.needed() && s.stayed < 2*mostStays && now.Sub(s.began) < term.Converging {
+		p.news += len(s.words)
 	}
 	from, stride := p.rng.IntN(len(s.words)), watch.Stride(len(s.words))
 	for i := range s.words {

@@ -60,6 +60,7 @@ const (
 
 // note takes in a move of one path.
 func (p *Listener) note(at route.Time, k *tie, d routeset.Dest, m *bestpath.Move) {
+	p.news++
 	last := k.latest[d]
 	for w := last; w != nil; w = w.earlier {
 		if w.from.Equal(&m.To) {
