@@ -28,6 +28,12 @@ type happening struct {
 	strata                 int
 }
 
+// overdue reports whether a happening is large and has been traced, and yet is no event. It may be nil.
+func (h *happening) overdue() bool {
+	const large, few = 200, 2
+	return h != nil && h.event == nil && h.words >= large && h.traced >= few
+}
+
 // taker counts the traced paths of a happening that an event has taken.
 type taker struct {
 	e *scene.Footprint

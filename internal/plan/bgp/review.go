@@ -1,6 +1,7 @@
 package bgp
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -91,7 +92,7 @@ func (p *Listener) Review(now route.Time) {
 	p.Worked(uint64(len(p.words) / 2))
 }
 
-// stratify returns the strata. The words that are of no happening are left to be traced.
+// stratify returns the strata, those of the largest happening first. The words that are of no happening are left to be traced.
 func (p *Listener) stratify(now route.Time) (all []*stratum) {
 	type place struct {
 		of  *happening
@@ -116,6 +117,7 @@ func (p *Listener) stratify(now route.Time) (all []*stratum) {
 		}
 		s.add(now, w)
 	}
+	slices.SortStableFunc(all, func(a, b *stratum) int { return cmp.Compare(b.of.words, a.of.words) })
 	return all
 }
 
@@ -149,7 +151,11 @@ func (p *Listener) judge(now route.Time, s *stratum) {
 	}
 	// As many again are asked afterwards, to find the few whose packets do not follow BGP.
 	k := p.deskOf(v)
-	queue, wanted, again := &k.checks, 2*s.needed()-s.moved-s.awaited, mostStays
+	checks, wanted, again := &k.checks, s.needed()-s.moved-s.awaited, mostStays
+	if s.moved >= s.needed() {
+		checks, wanted = &k.spare, wanted+s.needed()
+	}
+	queue := checks
 	if s.stayed >= mostStays {
 		wanted = 0
 	} else if h.event == nil {
@@ -163,7 +169,7 @@ func (p *Listener) judge(now route.Time, s *stratum) {
 		switch w := s.words[(from+i*stride)%len(s.words)]; {
 		case w.found == stayed && w.credible:
 			if again > 0 && w.mayTrace(now) {
-				k.checks, again = append(k.checks, w), again-1
+				*checks, again = append(*checks, w), again-1
 			}
 		case wanted > 0 && w.credible && w.found == untraced && w.mayTrace(now):
 			*queue, wanted = append(*queue, w), wanted-1

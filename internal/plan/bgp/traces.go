@@ -23,8 +23,9 @@ const (
 
 // desk is the traces that wait at one vantage point.
 type desk struct {
-	// samples speak for other paths. Nothing reports the unexplained ones, and the unverified are at no site that would verify them.
-	samples, checks, unexplained, unverified []*word
+	// The first three speak for other paths: samples are traced to find an event, checks bear a router out, and spare ones go on testing it.
+	// Nothing reports the unexplained ones, and the unverified are at no site that would verify them.
+	samples, checks, spare, unexplained, unverified []*word
 	// fed is when its first router's server last answered.
 	fed      route.Time
 	sampling spend.Share
@@ -41,7 +42,7 @@ func (p *Listener) deskOf(v *scene.Vantage) *desk {
 }
 
 func (k *desk) clear() {
-	k.samples, k.checks, k.unexplained, k.unverified = k.samples[:0], k.checks[:0], k.unexplained[:0], k.unverified[:0]
+	k.samples, k.checks, k.spare, k.unexplained, k.unverified = k.samples[:0], k.checks[:0], k.spare[:0], k.unexplained[:0], k.unverified[:0]
 }
 
 func (k *desk) addReturn(d routeset.Dest) {
@@ -76,9 +77,12 @@ func (p *Listener) Lanes(now route.Time, v *scene.Vantage, lanes []spend.Lane) [
 		if t, ok := p.next(now, &k.checks, pace.Urgent, true); ok {
 			return t, true
 		}
-		return p.next(now, &k.samples, pace.Urgent, false)
+		if t, ok := p.next(now, &k.samples, pace.Urgent, false); ok {
+			return t, true
+		}
+		return p.next(now, &k.spare, pace.Urgent, true)
 	})
-	for len(k.samples)+len(k.checks) > 0 && !v.Swamped() {
+	for len(k.samples)+len(k.checks)+len(k.spare) > 0 && !v.Swamped() {
 		t, ok := sample()
 		if !ok {
 			break
@@ -116,7 +120,7 @@ func (p *Listener) next(now route.Time, queue *[]*word, urgency pace.Urgency, ch
 		ttl := p.tells(w.tie, r, w.from, w.to)
 		t, hops := spend.TraceTask(w.dest, ttl, probe.Reach), spend.Around(r, ttl)
 		t.Spreads, t.Done = w.in == nil, func(now route.Time, f *shard.Finding) { w.traced(now, ttl, f) }
-		t.Hinted = t.Spreads && p.calm
+		t.Hinted = t.Spreads && (p.calm || w.of.overdue())
 		if check && ttl > 0 {
 			hops, t = r.Hops[ttl-1:ttl], spend.CheckTask(w.dest, spend.Onward(r, ttl), probe.Reach, func(now route.Time, f *shard.Finding) { p.checked(now, w, r, f) })
 		}
