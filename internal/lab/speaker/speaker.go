@@ -5,12 +5,14 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
 	"time"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
+	"golang.org/x/sync/errgroup"
 
 	"changewatch.dev/changewatch/internal/lab/network"
 )
@@ -24,6 +26,7 @@ const retryAfter = time.Second
 // Routers are all that have a feed.
 type Routers struct {
 	feeds   *network.Feeds
+	from    []netip.Addr
 	servers []string
 	// before is the scenario's time until its clock is started.
 	before  time.Duration
@@ -33,23 +36,28 @@ type Routers struct {
 	running sync.WaitGroup
 }
 
-// Connect returns once each router has sent its table as of a time to one of the servers. The caller must Close them.
-func Connect(ctx context.Context, feeds *network.Feeds, at time.Duration, servers []string) *Routers {
-	r := &Routers{feeds: feeds, servers: servers, before: at, started: make(chan struct{})}
+// Connect returns once each router has sent its table as of a time to one of the servers. They connect from some addresses
+// by turns, or with none from Sources. The caller must Close them unless it fails.
+func Connect(ctx context.Context, feeds *network.Feeds, at time.Duration, from []netip.Addr, servers []string) (*Routers, error) {
+	r := &Routers{feeds: feeds, from: from, servers: servers, before: at, started: make(chan struct{})}
 	ctx, r.end = context.WithCancel(ctx)
 	updates := make([][]network.Update, len(feeds.Speakers))
 	for _, u := range feeds.Updates {
 		updates[u.Speaker] = append(updates[u.Speaker], u)
 	}
-	var sending sync.WaitGroup
+	var sending errgroup.Group
 	for i, s := range feeds.Speakers {
 		if !s.Down {
-			sending.Add(1)
-			r.running.Go(func() { r.speak(ctx, i, updates[i], sync.OnceFunc(sending.Done)) })
+			first := make(chan error, 1)
+			sending.Go(func() error { return <-first })
+			r.running.Go(func() { r.speak(ctx, i, updates[i], first) })
 		}
 	}
-	sending.Wait()
-	return r
+	if err := sending.Wait(); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
 }
 
 // Start has them send their updates, by a clock that reads zero at a time.
@@ -73,21 +81,37 @@ func (r *Routers) clock() time.Duration {
 	}
 }
 
-// speak keeps one router connected. It calls sent when its table has been.
-func (r *Routers) speak(ctx context.Context, speaker int, updates []network.Update, sent func()) {
-	defer sent()
+// speak keeps one router connected, and says how the first sending of its table went.
+func (r *Routers) speak(ctx context.Context, speaker int, updates []network.Update, first chan<- error) {
 	n := speaker + 1
-	from := &net.TCPAddr{IP: netip.AddrFrom4([4]byte{127, 64 + byte(n>>16), byte(n >> 8), byte(n)}).AsSlice()}
-	for server := speaker; ctx.Err() == nil; server++ {
-		if conn, err := (&net.Dialer{LocalAddr: from}).DialContext(ctx, "tcp", r.servers[server%len(r.servers)]); err == nil {
+	from := netip.AddrFrom4([4]byte{127, 64 + byte(n>>16), byte(n >> 8), byte(n)})
+	if len(r.from) > 0 {
+		from = r.from[speaker/len(r.servers)%len(r.from)]
+	}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}
+	for turn := speaker; ; turn++ {
+		server := r.servers[turn%len(r.servers)]
+		sent := func(err error) {
+			if err != nil {
+				err = fmt.Errorf("sending a router's table from %v to %s: %w", from, server, err)
+			}
+			if turn == speaker {
+				first <- err
+			}
+		}
+		if conn, err := dialer.DialContext(ctx, "tcp", server); err != nil {
+			sent(err)
+		} else {
 			r.session(ctx, conn, speaker, updates, sent)
 		}
-		wait(ctx, time.After(retryAfter))
+		if !wait(ctx, time.After(retryAfter)) {
+			return
+		}
 	}
 }
 
 // session sends the table as it is now, and then each later update at its time, until the connection is lost.
-func (r *Routers) session(ctx context.Context, conn net.Conn, speaker int, updates []network.Update, sent func()) {
+func (r *Routers) session(ctx context.Context, conn net.Conn, speaker int, updates []network.Update, sent func(error)) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
@@ -101,10 +125,8 @@ func (r *Routers) session(ctx context.Context, conn net.Conn, speaker int, updat
 	r.feeds.Table(speaker, since, true, w.update)
 	w.withdraw(bgp.RF_IPv4_UC, nil)
 	w.withdraw(bgp.RF_IPv6_UC, nil)
-	if cmp.Or(w.err, buffer.Flush()) != nil {
-		return
-	}
-	if sent(); !wait(ctx, r.started) {
+	err := cmp.Or(w.err, buffer.Flush())
+	if sent(err); err != nil || !wait(ctx, r.started) {
 		return
 	}
 	for _, u := range updates {

@@ -78,7 +78,7 @@ events: [{id: a, at: 5s, kind: depeer, size: 1000, converge: 10s, undo_after: 20
 	var running sync.WaitGroup
 	running.Go(func() { server.Run(t.Context()) })
 	t.Cleanup(running.Wait)
-	routers := speaker.Connect(t.Context(), feeds, 0, []string{address})
+	routers := must(speaker.Connect(t.Context(), feeds, 0, nil, []string{address}))
 	defer routers.Close()
 	routers.Start(now.Add(-time.Hour))
 	for !maps.Equal(told(server.Answer), want) || len(want) < 1000 {

@@ -48,9 +48,12 @@ func (s *Stage) connectRouters(ctx context.Context) error {
 	}
 	s.Sayf("%d routers send their tables by BMP, and have %d updates to come", len(feeds.Speakers), len(feeds.Updates))
 	began := time.Now()
-	s.routers.speakers = speaker.Connect(ctx, feeds, -s.cfg.Scenario.Start.Warmup, s.routers.listeners)
+	var err error
+	if s.routers.speakers, err = speaker.Connect(ctx, feeds, -s.cfg.Scenario.Start.Warmup, s.cfg.BMPFrom, s.routers.listeners); err != nil {
+		return err
+	}
 	s.Sayf("the tables took %.1f s", time.Since(began).Seconds())
-	return ctx.Err()
+	return nil
 }
 
 func (r *routers) start(zero time.Time) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -46,6 +47,9 @@ type Config struct {
 	// Servers are the addresses of a running, empty cluster. If there are none, the stage starts its own, with ServerArgs.
 	Servers    []string
 	ServerArgs []string
+	// BMP is where those Servers listen for routers, and BMPFrom this machine's addresses for them to connect from, if not loopback.
+	BMP     []string
+	BMPFrom []netip.Addr
 	// Listen, if set, has an address for each of those.
 	Listen []string
 	// RestartAfter, if set, is how long a server or prober that someone else has stopped stays down. Otherwise that is a failure.
@@ -104,8 +108,8 @@ func Open(ctx context.Context, cfg Config) (*Stage, error) {
 }
 
 func (s *Stage) open(ctx context.Context) (err error) {
-	if s.hasFeeds() && len(s.Servers) > 0 {
-		return errors.New("a scenario with feeds needs servers of its own, since it must know where they listen for BMP")
+	if s.routers.listeners = s.cfg.BMP; s.hasFeeds() && len(s.Servers) > 0 && len(s.cfg.BMP) == 0 {
+		return errors.New("the scenario has feeds: give --bmp, the addresses at which the servers listen for BMP")
 	}
 	if err := s.startSimulator(); err != nil {
 		return err
