@@ -12,7 +12,7 @@ import (
 
 const (
 	// An event must have taken leastTaken of a happening's traces in the shard to own it by those.
-	leastTaken = 3
+	leastTaken = 2
 	// A link that has lost so great a share of its paths has lost them all, but for stale imports and lost updates.
 	forsaken = 0.9
 	// A ripple has under one in ripplePart of its event's words.
@@ -65,7 +65,7 @@ func (p *Listener) findOwners() {
 	p.owners = map[cause.Mark]*scene.Footprint{}
 	for _, r := range p.roots {
 		// Keys come and go as traces are added, so an owner stays until there is another.
-		r.of.event = cmp.Or(r.keyOf(suitors), r.mainTaker())
+		r.of.event = cmp.Or(r.keyOf(suitors), p.mainTaker(r))
 		if last := earlier[r.Mark]; r.of.event == nil && last != nil && !last.Over() && p.books.ReportOf(last) != nil {
 			r.of.event = last
 		}
@@ -143,16 +143,32 @@ func (r *root) keyOf(suitors []*suitor) *scene.Footprint {
 	return nil
 }
 
-// mainTaker returns the event that has taken most of the root's traces. One that is known by another border, or by a
-// lost link, has only moved the same paths elsewhere.
-func (r *root) mainTaker() *scene.Footprint {
+// mainTaker returns the event that has taken most of a root's traces, or else one that is only a corner of it.
+// One that is known by another border, or by a lost link, has merely moved the same paths elsewhere.
+func (p *Listener) mainTaker(r *root) *scene.Footprint {
 	for _, t := range r.of.takers {
-		if t.n >= leastTaken && 2*t.n > r.of.traced && t.e.BetweenASes() &&
-			!slices.ContainsFunc(mainKeys(t.e), func(m cause.Mark) bool { return m.IsBorder() || !m.Joined }) {
+		if t.n < leastTaken || slices.ContainsFunc(mainKeys(t.e), func(m cause.Mark) bool { return m.IsBorder() || !m.Joined }) {
+			continue
+		}
+		if 2*t.n > r.of.traced && t.e.BetweenASes() || r.of.overdue() && p.isCorner(t.e, r) {
 			return t.e
 		}
 	}
 	return nil
+}
+
+// isCorner reports whether an event is small, and nearly all its paths have a root. A roll call may find only one origin of many.
+func (p *Listener) isCorner(e *scene.Footprint, r *root) bool {
+	if e.Wide() || e.Size() > r.of.words {
+		return false
+	}
+	shared, report := 0, p.books.ReportOf(e)
+	for _, w := range p.words {
+		if w.kind.root == r && report.Account(w.tie.v).Reports(w.dest) {
+			shared++
+		}
+	}
+	return 5*shared >= 4*e.Reported()
 }
 
 // place gives a kind its happening. A link that has lost all its paths has moved those too that another root explains.

@@ -119,7 +119,7 @@ func (p *Listener) next(now route.Time, queue *[]*word, urgency pace.Urgency, ch
 		}
 		ttl := p.tells(w.tie, r, w.from, w.to)
 		t, hops := spend.TraceTask(w.dest, ttl, probe.Reach), spend.Around(r, ttl)
-		t.Spreads, t.Done = w.in == nil, func(now route.Time, f *shard.Finding) { w.traced(now, ttl, f) }
+		t.Spreads, t.Done = w.in == nil, func(now route.Time, f *shard.Finding) { p.traced(now, w, ttl, f) }
 		t.Hinted = t.Spreads && (p.calm || w.of.overdue())
 		if check && ttl > 0 {
 			hops, t = r.Hops[ttl-1:ttl], spend.CheckTask(w.dest, spend.Onward(r, ttl), probe.Reach, func(now route.Time, f *shard.Finding) { p.checked(now, w, r, f) })
@@ -149,10 +149,10 @@ func (p *Listener) checked(now route.Time, w *word, r route.Route, f *shard.Find
 }
 
 // traced takes in the word's own trace.
-func (w *word) traced(now route.Time, ttl int, f *shard.Finding) {
+func (p *Listener) traced(now route.Time, w *word, ttl int, f *shard.Finding) {
 	switch w.tried(now); {
 	case f == nil || f.Verdict == shard.Late:
-	case f.Change != nil:
+	case f.Change != nil && (ttl == 0 || p.tells(w.tie, f.Change.New, w.from, w.to) == 0): // not some other change on the way
 		w.found, w.checked = moved, false
 	case !f.Result.Missed.Has(ttl):
 		w.stay(now)

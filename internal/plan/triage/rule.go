@@ -114,7 +114,7 @@ func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 			}
 		}
 	}
-	if voucher != nil && !voucher.IsTraced(c.Dest) && c.New.Stop.Broken() == voucher.Report().Cuts() {
+	if voucher != nil && !voucher.IsTraced(c.Dest) && c.New.Stop.Broken() == voucher.Report().Cuts() && slices.ContainsFunc(c.Marks, cause.Mark.IsBorder) {
 		p.sites.SetOf(voucher.Report().Footprint).Adopt(now, c.Change)
 	}
 	if healed != nil && !c.Taken {
