@@ -102,6 +102,7 @@ func (p *Prober) Sync(life context.Context, req *probe.SyncRequest) (*probe.Sync
 		p.server = p.after(asked)
 	}
 	if errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		p.net.CloseIdleConnections() // a firewall that has forgotten this connection has forgotten those too
 		err = connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
 	}
 	return nil, fmt.Errorf("%s: %w", asked, err)

@@ -118,3 +118,34 @@ func TestAProberWaitsForABusyLeaderAndLeavesAPausedOne(t *testing.T) {
 		})
 	}
 }
+
+// forgotten has some idle connections on which nothing arrives any more.
+type forgotten struct {
+	servers
+	idle int
+}
+
+func (f *forgotten) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path != string(link.Sync) || f.idle == 0 {
+		return f.servers.RoundTrip(r)
+	}
+	f.idle--
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func (f *forgotten) CloseIdleConnections() { f.idle = 0 }
+
+func TestAProberWaitsOutOnlyOneOfTheConnectionsThatAFirewallHasForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, began := link.New(nil, nil), time.Now()
+		net.Transport = &forgotten{idle: 3}
+		line := link.NewProber([]string{"a:1"}, net)
+		for err := io.EOF; err != nil && time.Since(began) < time.Minute; {
+			_, err = line.Sync(t.Context(), &probe.SyncRequest{VP: "vp"})
+		}
+		if took := time.Since(began); took != 6*time.Second {
+			t.Errorf("a reply took %v", took)
+		}
+	})
+}

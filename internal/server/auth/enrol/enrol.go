@@ -142,6 +142,9 @@ func (id *Identity) RoundTrip(r *http.Request) (*http.Response, error) {
 	return id.connections.Load().Transport.RoundTrip(r)
 }
 
+// CloseIdleConnections serves http.Client's method of that name.
+func (id *Identity) CloseIdleConnections() { id.connections.Load().CloseIdleConnections() }
+
 // joinWithKeyIn saves a first key beforehand, so that a crash does not leave the name taken by a key that nobody has.
 func (id *Identity) joinWithKeyIn(ctx context.Context, file string) error {
 	first, err := load(file)
