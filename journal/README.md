@@ -130,6 +130,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Pages that fit](pages.md)
 - [Long holds of a shard, and the rest of a server's cost](long-holds.md)
 - [What a server spends at full size](server-cost.md)
+- [What a probe costs a server, besides planning](cost-of-a-probe.md)
 - [What a server spends as it ages](steady-cost.md)
 - [Why a busy server is slow, and the first whole 70 minutes](busy-servers.md)
 - [Full size on separate machines](scaling.md)
