@@ -61,3 +61,24 @@ func TestAHoleBehindAnAddedHopLeavesNoEventOpen(t *testing.T) {
 		w.awaitCalm(100 * second)
 	})
 }
+
+// A shift takes some of the paths on a detour to a hop of their way home. When the link is mended, all the others answer from there too.
+func TestPathsThatGoHomeAreNotTakenForAShiftOnTheirDetour(t *testing.T) {
+	shifted := func(p path) bool { return p.origin()%6 == 0 }
+	play(t, setup{dests: 6000, budget: 60}, func(w *world) {
+		w.run(warmUp)
+		mend := w.reroute(everywhere, "w1 w2 x1", "d1 d2 z1")
+		w.awaitEvent(20*second, 1)
+		w.run(45 * second)
+		w.reroute(shifted, "d2 z1", "d2 x1")
+		shift := w.awaitEvent(time.Minute, 2)
+		w.run(15 * second)
+		mend()
+		for range 20 {
+			w.run(second)
+			if wrong, ok := w.first(func(p path) bool { return !shifted(p) && w.state(shift, p).Reported() }); ok {
+				w.Fatalf("the shift reports %v\n%s\n%s", wrong, w.story(wrong), w)
+			}
+		}
+	})
+}

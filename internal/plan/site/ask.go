@@ -220,7 +220,7 @@ func (x *question) judge(now route.Time, f *shard.Finding) reading {
 	case ttl == x.own && !q.failed() && x.ownStays > 0 && x.v.Forks().Varies(x.was, ttl) && x.v.Forks().Has(reply) && q.familiarity(reply) < typical:
 		// A balancer's other way is no move, if the vantage point still has this one.
 		return inPlace
-	case reply == expected || p.evidence.OtherWay(x.was, f):
+	case reply == expected || p.evidence.OtherWay(x.was, f) || x.mayBeHome(x.member, ttl, reply):
 		return unread
 	}
 	k := ttl - x.hop - nearest

@@ -150,7 +150,7 @@ func (t *Part) trace(now route.Time, i int32, u pace.Urgency, purpose probe.Purp
 		case guessed && t.marks[i].open():
 			// Its route before was never measured. It is taken to have crossed the hop if it now goes the way of those that did.
 			m := stayed
-			if slices.ContainsFunc(f.Result.Trace.Route.Hops, func(h route.Addr) bool { return 2*q.tells.joined[h] > q.tells.traces }) {
+			if f.Verdict != shard.Confirmed && slices.ContainsFunc(f.Result.Trace.Route.Hops, func(h route.Addr) bool { return 2*q.tells.joined[h] > q.tells.traces }) {
 				m = checked
 			}
 			t.record(now, i, f.Result.At, m, true)

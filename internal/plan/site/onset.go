@@ -23,6 +23,18 @@ func (q *Inquiry) mayBeGuest(a *report.Account, d routeset.Dest) bool {
 		slices.ContainsFunc(q.e.p.books.AccountsAt(a.Vantage()), func(o *report.Account) bool { return earlier(o.Report().Footprint) && o.Reports(d) })
 }
 
+// mayBeHome reports whether a guest's reply is that of its route from before the event that brought it. The repair of that would explain it.
+func (t *Part) mayBeHome(i int32, ttl int, reply route.Addr) bool {
+	d := t.Dests[i]
+	if t.marks[i].moved() || t.q.failed() || !t.guests.Contains(uint32(d)) {
+		return false
+	}
+	if stack := t.v.Formers(d); len(stack) > 0 {
+		return slices.ContainsFunc(stack, func(was scene.Former) bool { return was.From.Expect(ttl) == reply })
+	}
+	return t.v.Stored(d).Expect(ttl) == reply
+}
+
 // later returns an account, and those beside it whose events began no sooner than the site.
 func (q *Inquiry) later(a *report.Account) []*report.Account {
 	return slices.DeleteFunc(slices.Clone(q.e.p.books.AccountsAt(a.Vantage())), func(o *report.Account) bool { return o != a && o.Report().Began < q.Seen.Add(-scene.ClaimLag) })
