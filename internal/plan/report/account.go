@@ -24,6 +24,8 @@ type Account struct {
 	proofs []routeset.Dest
 	// withheld are those of the reported that the ledger has as waiting for a probe.
 	withheld roaring.Bitmap
+	// ceded are the paths that its sites take to have moved, and that it leaves to other events.
+	ceded roaring.Bitmap
 	// inherited are the paths that an earlier leader inferred to have moved, and that no part has taken over.
 	inherited roaring.Bitmap
 	orphans   orphans

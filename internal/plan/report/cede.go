@@ -1,36 +1,37 @@
 package report
 
 import (
-	"slices"
-
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-// A path leaves many hops, so one site can have the paths of two events. That a path has left a hop on the way
-// shows nothing of this event, if another's root has moved it and takes paths off that hop too.
+// A path leaves many hops, so one site can have the paths of two events. That a path has left a hop which is still in use
+// shows nothing of this event, if another is sure to have moved it and takes paths off that hop too.
 
-// ceded returns the paths that the account leaves to other events: only its sites on the way report them, and no probe has shown them to be its own.
-func (a *Account) ceded() *roaring.Bitmap {
-	paths := roaring.New()
-	if !slices.ContainsFunc(a.estimates, func(t *Estimate) bool { return t.Site.OnTheWay }) {
-		return paths
-	}
+// shared reports whether a site may have another event's paths.
+func shared(q *scene.Site) bool { return q.OnTheWay || !q.AtRoot && !q.Empty() }
+
+// cede picks the paths that the account leaves to other events: only such sites report them, and no probe has shown them to be its own.
+func (a *Account) cede() {
+	a.ceded.Clear()
 	for _, o := range a.desk.accounts {
-		if o == a || !o.e.BetweenASes() || o.reported.IsEmpty() {
+		if o == a || o.reported.IsEmpty() || o.e.Opened == 0 {
 			continue
 		}
-		own := a.movedAt(func(q *scene.Site) bool { return q.OnTheWay && o.e.TimesLeft(q.Cell.Hop) > 0 })
-		if !own.IsEmpty() {
-			paths.Or(roaring.And(own, o.movedAt(func(q *scene.Site) bool { return q.AtRoot })))
+		own := a.movedAt(func(q *scene.Site) bool { return shared(q) && !q.Cell.Past && o.e.TakesOff(q.Cell.Hop) })
+		if own.And(&o.reported); !own.IsEmpty() {
+			a.ceded.Or(roaring.And(own, roaring.Or(&o.shown, o.movedAt(func(q *scene.Site) bool { return !shared(q) }))))
 		}
 	}
-	if paths.AndNot(&a.shown); !paths.IsEmpty() {
-		paths.AndNot(a.movedAt(func(q *scene.Site) bool { return !q.OnTheWay }))
+	if a.ceded.AndNot(&a.shown); !a.ceded.IsEmpty() {
+		a.ceded.AndNot(a.movedAt(func(q *scene.Site) bool { return !shared(q) }))
 	}
-	return paths
 }
+
+// Cedes reports whether it leaves a path so.
+func (a *Account) Cedes(d routeset.Dest) bool { return a.ceded.Contains(uint32(d)) }
 
 // movedAt returns the paths that some of its sites report.
 func (a *Account) movedAt(picked func(*scene.Site) bool) *roaring.Bitmap {

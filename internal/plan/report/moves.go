@@ -73,7 +73,8 @@ func (a *Account) moves(now route.Time, moves []shard.Move) []shard.Move {
 	a.heedRouters(moved, unsure)
 	moved.AndNot(held.Paths(ledger.Unchanged)) // only a path's own probe takes back what one has shown
 	a.keep(now, moved)
-	taken := roaring.Or(a.takenElsewhere(roaring.Or(moved, mute)), a.ceded())
+	a.cede()
+	taken := roaring.Or(a.takenElsewhere(roaring.Or(moved, mute)), &a.ceded)
 	taken.Or(roaring.And(&a.others, roaring.Or(moved, unsure)))
 	moved.AndNot(taken)
 	unsuspected := a.e.Ledger().Unsuspected(a.v.VantagePoint)

@@ -30,10 +30,10 @@ type Footprint struct {
 	origins    map[atlas.Origin]bool
 	seenMoved  map[routeset.Dest]bool
 	movedDests []routeset.Dest
-	// left and joined count the hops that its traced paths have left and joined, lessons those traces, and refused
+	// left, joined and kept count the hops that its traced paths have left, joined and kept, lessons those traces, and refused
 	// those that ended as unreachable.
-	left, joined     map[route.Addr]int
-	lessons, refused int
+	left, joined, kept map[route.Addr]int
+	lessons, refused   int
 	// barriers counts those traces by where they were stopped.
 	barriers map[cause.Barrier]int
 	passages passages
@@ -98,6 +98,9 @@ func (e *Footprint) Absorb(from *Footprint) {
 	}
 	for hop, n := range from.joined {
 		e.joined[hop] += n
+	}
+	for hop, n := range from.kept {
+		e.kept[hop] += n
 	}
 	for b, n := range from.barriers {
 		e.barriers[b] += n

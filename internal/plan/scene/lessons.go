@@ -23,6 +23,11 @@ func (e *Footprint) CountLesson(c *cause.Change) {
 	for _, hop := range c.Joined() {
 		e.joined[hop]++
 	}
+	for _, hop := range c.Old.Hops {
+		if c.New.Crosses(hop) {
+			e.kept[hop]++
+		}
+	}
 }
 
 func (e *Footprint) countBarrier(c *cause.Change) {
@@ -95,6 +100,9 @@ func (e *Footprint) ExcuseSilence() {
 
 // TimesLeft returns how many of its lessons have left a hop.
 func (e *Footprint) TimesLeft(hop route.Addr) int { return e.left[hop] }
+
+// TakesOff reports whether most of its lessons that had a hop have left it.
+func (e *Footprint) TakesOff(hop route.Addr) bool { return e.left[hop] > e.kept[hop] }
 
 // TimesJoined returns how many have joined one.
 func (e *Footprint) TimesJoined(hop route.Addr) int { return e.joined[hop] }

@@ -61,7 +61,7 @@ func (p *Scene) SitesAt(hop route.Addr) []*Site { return p.atHop[hop] }
 func (p *Scene) Open(round *event.Event) *Footprint {
 	e := &Footprint{
 		Event: round, p: p,
-		left: map[route.Addr]int{}, joined: map[route.Addr]int{}, origins: map[atlas.Origin]bool{}, barriers: map[cause.Barrier]int{},
+		left: map[route.Addr]int{}, joined: map[route.Addr]int{}, kept: map[route.Addr]int{}, origins: map[atlas.Origin]bool{}, barriers: map[cause.Barrier]int{},
 	}
 	i, _ := p.index(round.ID)
 	p.live = slices.Insert(p.live, i, e)

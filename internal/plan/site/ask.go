@@ -230,7 +230,7 @@ func (x *question) judge(now route.Time, f *shard.Finding) reading {
 	}
 	switch {
 	// Many causes take paths off a hop that only lies on the way, and all to the same next one.
-	case foreign && (sign < typical || q.OnTheWay), x.v.Forks().Varies(x.was, ttl) && sign == unfamiliar:
+	case foreign && (sign < typical || q.OnTheWay || x.Cedes(d)), x.v.Forks().Varies(x.was, ttl) && sign == unfamiliar:
 		return unread
 	case q.Dark && sign < typical && reply != q.Cell.Hop && r.Manner != probe.Refused:
 		return strange // a packet that gets past a hole by another way shows no outage
