@@ -209,7 +209,10 @@ func (t *Part) assess(room int) []candidate {
 
 // askRecanted has the paths whose reports are about to be taken back probed first, if they are only a few.
 func (t *Part) askRecanted(groups []*group) {
-	const few = 4
+	few := 4
+	if !t.v.IsPressed(t.q.assessed) {
+		few = max(few, t.v.Budget()/3)
+	}
 	var members []int32
 	for _, g := range groups {
 		if len(members)+int(g.open) > few {
