@@ -159,25 +159,29 @@ func (a *canvass) listByRoute(z *zone, d routeset.Dest, kin bool) {
 
 func (a *canvass) wants(z *zone, d routeset.Dest) bool { return (z.stray || !a.Covers(d)) && a.Open(d) }
 
-// refill lists more of the likeliest ranks that are empty, if they belong at the front. It drops those that are spent.
+// refill lists more of the likeliest ranks that are empty, if they belong at the front. It drops those that are spent,
+// and leaves the other empty ones last, likeliest first.
 func (a *canvass) refill() {
 	bar := 0.0
 	if len(a.order) > front {
 		bar = a.order[front].worth
 	}
 	var empty []*rank
-	for _, r := range a.order {
-		if len(r.waiting) == 0 {
-			if r.listed = r.more; r.listed {
-				if r.worth = r.chance(); r.worth > bar {
-					empty = append(empty, r)
-				}
-			}
+	a.order = slices.DeleteFunc(a.order, func(r *rank) bool {
+		if len(r.waiting) > 0 {
+			return false
 		}
-	}
-	a.order = slices.DeleteFunc(a.order, func(r *rank) bool { return !r.listed })
+		if r.listed = r.more; r.more {
+			r.worth, empty = r.chance(), append(empty, r)
+		}
+		return true
+	})
 	slices.SortStableFunc(empty, byWorth)
+	a.order = append(a.order, empty...)
 	for _, r := range empty[:min(len(empty), front/2)] {
+		if r.worth <= bar {
+			break
+		}
 		if a.draw(r); len(r.waiting) == 0 {
 			r.looks++ // where other work has nearly all its paths, it must not stay at the front
 		}

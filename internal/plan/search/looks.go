@@ -33,7 +33,7 @@ func (a *canvass) searching(now route.Time) bool {
 		}
 	}
 	if a.pass < s.pass {
-		a.pass, a.at, a.zoned, a.sorted = s.pass, 0, 0, 0
+		a.pass, a.at, a.zoned, a.sorted, a.unshelved = s.pass, 0, 0, 0, 0
 		a.asked.Clear()
 		for _, r := range a.ranks {
 			if r.age(); r.ground < liesBeside {
@@ -61,7 +61,7 @@ func (a *canvass) lookLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 
 // moreToList reports whether more candidates are to come.
 func (a *canvass) moreToList() bool {
-	return a.at < len(a.e.MovedDests()) || a.zoned < len(a.e.zones.list) || slices.ContainsFunc(a.order, func(r *rank) bool { return r.zone != nil })
+	return a.at < len(a.e.MovedDests()) || a.zoned < len(a.e.zones.list) || len(a.shelved) > 0 || slices.ContainsFunc(a.order, func(r *rank) bool { return r.zone != nil })
 }
 
 // nextLook checks a path of the first rank, unless that is worth too little.

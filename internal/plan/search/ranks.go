@@ -200,13 +200,31 @@ func byWorth(x, y *rank) int { return cmp.Compare(y.worth, x.worth) }
 // sortEvery is about the time from an order to its result.
 const sortEvery = 300 * time.Millisecond
 
+// A large event has a thousand ranks at each vantage point. Those far from the front are rated only once in shelfLife.
+const shelfLife = 10 * sortEvery
+
+// shelve takes the zones' ranks out of the order, but for the first few that have paths waiting and the first few that have none.
+func (a *canvass) shelve() {
+	full, empty := 0, 0
+	a.order = slices.DeleteFunc(a.order, func(r *rank) bool {
+		place := &full
+		if len(r.waiting) == 0 {
+			place = &empty
+		}
+		if *place++; r.zone == nil || *place <= 3*front {
+			return false
+		}
+		a.shelved = append(a.shelved, r)
+		return true
+	})
+}
+
 // best returns the chance of the likeliest candidates, after listing some more.
 func (a *canvass) best(now route.Time) float64 {
-	every := sortEvery
-	if len(a.order) > front && a.order[0].worth < worthLooking && a.zoned == len(a.e.zones.list) {
-		every *= 4
-	}
-	if now.Sub(a.sorted) >= every {
+	if now.Sub(a.sorted) >= sortEvery {
+		if now.Sub(a.unshelved) >= shelfLife {
+			a.order, a.shelved, a.unshelved = append(a.order, a.shelved...), nil, now
+		}
 		a.listZones()
 		a.refill()
 		a.listOrigins()
@@ -217,8 +235,9 @@ func (a *canvass) best(now route.Time) float64 {
 			}
 		}
 		slices.SortStableFunc(a.order, byWorth)
-		a.sorted = now
 		a.e.p.Worked(uint64(len(a.order)))
+		a.sorted = now
+		a.shelve()
 	}
 	if len(a.order) == 0 {
 		return 0

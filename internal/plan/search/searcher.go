@@ -67,10 +67,10 @@ type canvass struct {
 	*report.Account
 	e *Search
 	v *scene.Vantage
-	// ranks hold its candidates. order has those that are not spent, likeliest first as of sorted.
-	ranks  map[rankKey]*rank
-	order  []*rank
-	sorted route.Time
+	// ranks hold its candidates. order has those that are not spent, likeliest first as of sorted, but for those shelved since unshelved.
+	ranks             map[rankKey]*rank
+	order, shelved    []*rank
+	sorted, unshelved route.Time
 	// expected is how many of those in fruitful ranks will differ.
 	expected float64
 	// In its present pass, it has been through at of the survey's origins, and zoned of the zones, and has asked some looks.
@@ -117,7 +117,7 @@ func (e *Search) AbsorbSearch(from *Search) {
 func (e *Search) EndSurvey() {
 	e.survey.asked, e.zones, e.yields = nil, zones{}, map[rankKey]*yield{}
 	for _, a := range e.canvasses {
-		a.ranks, a.order, a.asked = nil, nil, roaring.Bitmap{}
+		a.ranks, a.order, a.shelved, a.asked = nil, nil, nil, roaring.Bitmap{}
 		a.strays.hits, a.strays.offered, a.strays.seen = nil, nil, roaring.Bitmap{}
 	}
 }
