@@ -55,13 +55,14 @@ func (a *canvass) listKin(z *zone, only *rank) {
 		return
 	}
 	from, to := 0, firstDraw
+	planted := slices.ContainsFunc(z.hops, func(h route.Addr) bool { return len(tree.Find(h)) > 0 })
 	if only != nil {
 		from = max(only.drawn, firstDraw)
 		to, only.drawn = 4*from, 4*from
-	} else {
+	} else if planted || a.v.Routes.Overlay().Contains(uint32(own)) || slices.Contains(z.hops, z.dest) {
 		a.listByRoute(z, own, true)
 	}
-	if a.e.AboutDests() || !slices.ContainsFunc(z.hops, func(h route.Addr) bool { return len(tree.Find(h)) > 0 }) {
+	if a.e.AboutDests() || !planted {
 		return
 	}
 	var buf [route.MaxHops + 1]route.Addr
@@ -73,7 +74,7 @@ func (a *canvass) listKin(z *zone, only *rank) {
 	}
 	for i, start := 0, int(term.Mix(uint32(own), uint32(a.pass+a.v.Index))>>8); i < min(len(kin), mostKin); i++ {
 		d, crossed, ttl := kin[(start+i)%len(kin)], 0, 0
-		if pos, planted := tree.Pos(d); planted && spans != nil && !a.v.Routes.Overlay().Contains(uint32(d)) {
+		if pos, ok := tree.Pos(d); ok && spans != nil && !a.v.Routes.Overlay().Contains(uint32(d)) {
 			s := spanAt(spans, pos)
 			crossed, ttl = s.crossed(), s.ttl
 		} else {

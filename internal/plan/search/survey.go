@@ -49,7 +49,7 @@ func (a *canvass) listOrigins() {
 	}
 	atOnce := a.v.Budget()/4 + 16
 	if waiting > a.v.Budget() && !wanted {
-		atOnce /= 8
+		atOnce = 1
 	}
 	for n := 0; a.at < len(a.e.MovedDests()) && n < atOnce; a.at, n = a.at+1, n+1 {
 		a.comb(a.e.MovedDests()[a.at])
