@@ -115,7 +115,8 @@ func (q *Inquiry) step(now route.Time) {
 		every = max(every, min(time.Duration(q.groups)*100*time.Microsecond, now.Sub(max(q.Seen, q.Restarted))/8, 5*time.Second))
 	}
 	if q.assessed == 0 || (p.HasTime() || q.runsDry(now, every)) && (q.stale && since >= every || q.picked > 0 && since >= max(every, time.Second)) {
-		q.assess(now, every)
+		// On a busy server the next assessment will be late too, and the picks must last until then.
+		q.assess(now, max(every, min(since, 2*time.Second)))
 	}
 	q.recheck(now)
 }
