@@ -147,10 +147,12 @@ func (t *Part) trace(now route.Time, i int32, u pace.Urgency, purpose probe.Purp
 	job.Done = func(now route.Time, f *shard.Finding) {
 		switch {
 		case f == nil || t.e.Over() || t.marks[i] == traced:
+		case guessed && t.marks[i].open() && f.Verdict == shard.Confirmed && t.mayGoHome(i):
+			t.set(i, silent)
 		case guessed && t.marks[i].open():
 			// Its route before was never measured. It is taken to have crossed the hop if it now goes the way of those that did.
 			m := stayed
-			if f.Verdict != shard.Confirmed && slices.ContainsFunc(f.Result.Trace.Route.Hops, func(h route.Addr) bool { return 2*q.tells.joined[h] > q.tells.traces }) {
+			if slices.ContainsFunc(f.Result.Trace.Route.Hops, func(h route.Addr) bool { return 2*q.tells.joined[h] > q.tells.traces }) {
 				m = checked
 			}
 			t.record(now, i, f.Result.At, m, true)

@@ -23,10 +23,15 @@ func (q *Inquiry) mayBeGuest(a *report.Account, d routeset.Dest) bool {
 		slices.ContainsFunc(q.e.p.books.AccountsAt(a.Vantage()), func(o *report.Account) bool { return earlier(o.Report().Footprint) && o.Reports(d) })
 }
 
-// mayBeHome reports whether a guest's reply is that of its route from before the event that brought it. The repair of that would explain it.
+// mayGoHome reports whether a member would leave the site if another event were undone. One that may itself be a repair leaves no home to go to.
+func (t *Part) mayGoHome(i int32) bool {
+	return !t.marks[i].moved() && t.guests.Contains(uint32(t.Dests[i])) && !t.q.failed() && !slices.ContainsFunc(t.e.p.scene.Live(), (*scene.Footprint).Homeless)
+}
+
+// mayBeHome reports whether such a member's reply is that of its route from before.
 func (t *Part) mayBeHome(i int32, ttl int, reply route.Addr) bool {
 	d := t.Dests[i]
-	if t.marks[i].moved() || t.q.failed() || !t.guests.Contains(uint32(d)) {
+	if !t.mayGoHome(i) {
 		return false
 	}
 	if stack := t.v.Formers(d); len(stack) > 0 {
