@@ -62,3 +62,23 @@ func TestARanksMissesCountOnce(t *testing.T) {
 		t.Errorf("twenty misses leave %v", own.chance())
 	}
 }
+
+// One check in fifty meets a stale import, in any rank.
+func TestARankWhoseHitsAreTakenBackIsGivenUp(t *testing.T) {
+	e, z := &Search{yields: map[rankKey]*yield{}}, &zone{hops: hops("cd")}
+	own := &yield{above: e.yieldOf(z.key(2, false)), share: 1}
+	var hits []func(int)
+	for i := range 200 {
+		if hit := own.look(); i%50 == 0 {
+			hit(1)
+			hits = append(hits, hit)
+		}
+	}
+	before := own.chance()
+	for _, hit := range hits {
+		hit(-1)
+	}
+	if before < worthLooking || own.chance() >= worthLooking || own.above.hits != 0 {
+		t.Errorf("its chance went from %v to %v, and its zone keeps %d hits", before, own.chance(), own.above.hits)
+	}
+}
