@@ -73,7 +73,8 @@ func (a *canvass) listKin(z *zone, only *rank) {
 		spans = spansOf(tree, z.hops)
 	}
 	for i, start := 0, int(term.Mix(uint32(own), uint32(a.pass+a.v.Index))>>8); i < min(len(kin), mostKin); i++ {
-		d, crossed, ttl := kin[(start+i)%len(kin)], 0, 0
+		var crossed, ttl int
+		d := kin[(start+i)%len(kin)]
 		if pos, ok := tree.Pos(d); ok && spans != nil && !a.v.Routes.Overlay().Contains(uint32(d)) {
 			s := spanAt(spans, pos)
 			crossed, ttl = s.crossed(), s.ttl
