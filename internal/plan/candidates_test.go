@@ -88,3 +88,21 @@ func TestAPathThatOnlyGoesBackToItsEarlierWayJoinsNoEvent(t *testing.T) {
 		}
 	})
 }
+
+// A later round is shown at once, so a shard hears of it before it has a ledger.
+func TestAPathIsExplainedWhileARoundHasNoLedger(t *testing.T) {
+	play(t, setup{dests: 200, shards: 2}, func(w *world) {
+		id, mend := w.detourWest()
+		mend()
+		w.awaitStatus(30*second, id, event.Undone)
+		w.run(10 * second)
+		w.reroute(west, "w1 w2", "d1 d2")
+		w.await(30*second, "the second round", func() bool { return w.event(id).Round > 1 })
+		for _, vp := range w.vps {
+			w.agents[vp].leader.Brief(w.catalog)
+			if w.why(path{vp, 10}) == "" {
+				w.Fatalf("nothing is said of a path from %s\n%s", vp, w)
+			}
+		}
+	})
+}

@@ -91,10 +91,8 @@ func (e *Search) widenAudit() bool {
 	return !slices.ContainsFunc(e.Accounts(), func(of *report.Account) bool {
 		a := e.canvassOf(of)
 		if a.auditor == nil {
-			a.auditor = &auditor{Sample: audit.NewSample(p.shuffled, p.lots), p: p, v: a.v, scope: e.AuditScope(), reported: a.Reported(), near: e.Near}
-			a.auditor.before = func(d routeset.Dest) route.Route { return p.State.Before(e.Ledger(), a.v.VantagePoint, d) }
+			a.auditor = &auditor{Sample: audit.NewSample(p.shuffled, p.lots), p: p, v: a.v, scope: e.AuditScope(), reported: a.Reported(), near: e.Near, before: a.OldRoute}
 		}
-
 		through := func(hop route.Addr) *roaring.Bitmap {
 			paths := a.v.CrossedSince(e.Began, hop)
 			p.Worked(paths.GetCardinality()/8 + 10)

@@ -14,7 +14,7 @@ import (
 // It is empty if the path is none, or the search is over.
 func (e *Search) Candidacy(now route.Time, of *report.Account, d routeset.Dest) (grounds []string) {
 	a := e.canvassOf(of)
-	r := e.p.State.Before(e.Ledger(), a.v.VantagePoint, d)
+	r := a.OldRoute(d)
 	k, ttl, ok := a.bestKey(d, r)
 	if !ok || !e.pursued(now) {
 		return nil
