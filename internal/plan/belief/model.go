@@ -324,6 +324,10 @@ func (m *Model) Estimate(r *Row, c atlas.Class, memo *Memo) Estimate {
 	}
 	own := r.leg.records[s.key()]
 	e := Estimate{Chance: own.Rate(chance, 8), Like: m.ranked(w, w.rank).Total() + m.fresh.Total()/4, OnLeg: own.Total(), Unsampled: w.Nearness == SameProvider}
+	// Where many have stayed, a few moves in a row are luck, and each record would take them for news again.
+	if e.Unsampled && m.Rate() < 0.9 && m.byStanding[s.key()].Total() < 8 {
+		e.Chance = min(e.Chance, 0.9)
+	}
 	r.last.version, r.last.witness, r.last.Estimate = m.version, w, e
 	return e
 }
