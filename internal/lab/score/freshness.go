@@ -152,7 +152,20 @@ func (s *Scorer) wrongCurrent(vp int, log []network.Seen) int {
 	for _, st := range v.steps {
 		for dest := range roaring.Values(roaring.And(st.reported.on, asked)) {
 			if !slices.ContainsFunc(reports[dest], func(r report) bool { return r.round == st.round }) {
-				reports[dest] = append(reports[dest], report{st.round, s.polls[st.at]})
+				reports[dest] = append(reports[dest], report{round: st.round, at: s.polls[st.at]})
+			}
+		}
+	}
+	// A split passes a path on with its doubt. The round that gave it away stands for nothing from then on.
+	for _, st := range v.steps {
+		for dest := range roaring.Values(roaring.And(roaring.And(st.reported.off, asked), v.accounts[st.round].handed)) {
+			then := func(at time.Duration) bool { return (at - s.polls[st.at]).Abs() <= PollEvery }
+			taken := slices.ContainsFunc(reports[dest], func(r report) bool { return r.round != st.round && then(r.at) })
+			for r, a := range v.accounts { // a part that is split off as mended is never open
+				taken = taken || r != st.round && r.shown() && then(s.polls[r.told[0].at]) && a.ever.Contains(dest)
+			}
+			if i := slices.IndexFunc(reports[dest], func(r report) bool { return r.round == st.round }); taken && i >= 0 {
+				reports[dest][i].passed = s.polls[st.at]
 			}
 		}
 	}
@@ -181,6 +194,8 @@ func (s *Scorer) wrongCurrent(vp int, log []network.Seen) int {
 type report struct {
 	round *round
 	at    time.Duration
+	// passed is when another round took it over, or zero.
+	passed time.Duration
 }
 
 // trueSince reports whether an answer's route was true when it was measured or last checked, if that was after a time.
@@ -220,7 +235,7 @@ func (s *Scorer) contradicted(a untrueAnswer, probes []network.Seen) string {
 func (s *Scorer) doubtedByEvent(a untrueAnswer, reports []report) string {
 	polls, excused := s.pollsUntil(a.asked), false
 	for _, r := range reports {
-		if r.at > a.asked || r.round.asOf(polls-1).Status != event.Open {
+		if r.at > a.asked || r.passed != 0 && r.passed <= a.asked || r.round.asOf(polls-1).Status != event.Open {
 			continue
 		}
 		excused = true
