@@ -46,6 +46,7 @@ A link counts while both its routers list it. These do not make one leave:
 | Case | Why not |
 |---|---|
 | A dump that is cut short | Each LSA says how long it is, IS-IS counts its LSPs, and no router may name a neighbour that the dump lacks. A test cuts real dumps at every line and every seventh byte |
+| A dump with a garbled line | It is refused. At first an unknown line was passed over, and one mark of a pager made a false event of 660 paths. A line that is wholly lost from an IS-IS dump still cannot be noticed |
 | A dump that lacks an area | A missing router counts as dead only if all its neighbours are there |
 | A session that ends | It withdraws nothing |
 | A session's first table | A speaker that has just started may send its End-of-RIB early. So a link that fails while no session is up gets no event |

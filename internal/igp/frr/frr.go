@@ -42,6 +42,8 @@ func Read(r io.Reader) (igp.Topology, error) {
 	var p parser
 	for n := 1; lines.Scan(); n++ {
 		switch text := strings.TrimSpace(lines.Text()); {
+		case strings.Contains(text, "--More--") || strings.ContainsAny(text, "\b\r\x1b"):
+			return igp.Topology{}, fmt.Errorf("line %d has a pager's or a terminal's marks: take the dump with `vtysh -c`, and no terminal", n)
 		case p != nil:
 			if err := p.line(text); err != nil {
 				return igp.Topology{}, fmt.Errorf("line %d: %w", n, err)
@@ -69,9 +71,9 @@ func Read(r io.Reader) (igp.Topology, error) {
 	return db.Topology()
 }
 
-// wholeLines refuses a last line with no end, which may have lost the digits of a metric.
+// wholeLines refuses a last line with no end, which may have lost the digits of a metric. A prompt has lost nothing.
 func wholeLines(data []byte, atEOF bool) (int, []byte, error) {
-	if atEOF && len(bytes.TrimSpace(data)) > 0 && !bytes.Contains(data, []byte("\n")) {
+	if rest := bytes.TrimSpace(data); atEOF && len(rest) > 0 && !bytes.HasSuffix(rest, []byte("#")) && !bytes.Contains(data, []byte("\n")) {
 		return 0, nil, errCut
 	}
 	return bufio.ScanLines(data, atEOF)

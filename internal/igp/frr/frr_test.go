@@ -93,6 +93,32 @@ func TestADumpThatIsCutAnywhereIsRefusedOrLacksNothing(t *testing.T) {
 	}
 }
 
+func TestADumpWithAGarbledLineIsRefusedOrLacksNoLink(t *testing.T) {
+	garblings := map[string]func(line string) string{
+		"paged":       func(line string) string { return " --More-- \b\b\b\b        \r" + line },
+		"after noise": func(line string) string { return "%OSPF-5 noise" + line },
+		"split":       func(line string) string { return line[:len(line)/2] + "\nnoise\n" + line[len(line)/2:] },
+		"lost":        func(string) string { return "" },
+	}
+	for _, name := range []string{"ospf-whole", "isis-whole"} {
+		lines, whole := strings.SplitAfter(string(dump(t, name)), "\n"), read(t, name)
+		for how, garble := range garblings {
+			for i, line := range lines {
+				if how == "lost" && name == "isis-whole" { // nothing in an LSP's text can show that
+					break
+				}
+				got, err := Read(strings.NewReader(strings.Join(lines[:i], "") + garble(line) + strings.Join(lines[i+1:], "")))
+				if err == nil && !reflect.DeepEqual(got.Links, whole.Links) {
+					t.Errorf("%s, with %q %s, has %d links", name, line, how, len(got.Links))
+				}
+			}
+		}
+		if _, err := Read(strings.NewReader(strings.Join(lines, "") + "a# ")); err != nil {
+			t.Errorf("%s, with a prompt at its end: %v", name, err)
+		}
+	}
+}
+
 func TestOtherOutputIsRefusedWithItsCause(t *testing.T) {
 	isis := string(dump(t, "isis-whole"))
 	for text, want := range map[string]string{

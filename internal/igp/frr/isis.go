@@ -33,10 +33,11 @@ const systemID = `[0-9a-f]{4}\.[0-9a-f]{4}\.[0-9a-f]{4}`
 var (
 	hostnameLine = regexp.MustCompile(`^[12*] +(` + systemID + `) +(\S+)$`)
 	// A purged LSP has its time in brackets. The last flag is the overload bit.
-	lspLine       = regexp.MustCompile(`^(\S+)\.([0-9a-f]{2})-([0-9a-f]{2}) +\*? *\d+ +0x\w+ +0x\w+ +(\(?)\d+\)? +\d/\d/(\d)$`)
-	adjacencyLine = regexp.MustCompile(`^(?:Extended|IS) Reachability: (` + systemID + `)\.([0-9a-f]{2}) \(Metric: (\d+)\)`)
-	countLine     = regexp.MustCompile(`^(\d+) LSPs$`)
-	isSystemID    = regexp.MustCompile(`^` + systemID + `$`).MatchString
+	lspLine         = regexp.MustCompile(`^(\S+)\.([0-9a-f]{2})-([0-9a-f]{2}) +\*? *\d+ +0x\w+ +0x\w+ +(\(?)\d+\)? +\d/\d/(\d)$`)
+	adjacencyLine   = regexp.MustCompile(`^(?:Extended|IS) Reachability: (` + systemID + `)\.([0-9a-f]{2}) \(Metric: (\d+)\)`)
+	partOfAdjacency = regexp.MustCompile(`Extended Reach|\.[0-9a-f]{4}\.[0-9a-f]{2} \(Metric`)
+	countLine       = regexp.MustCompile(`^(\d+) LSPs$`)
+	isSystemID      = regexp.MustCompile(`^` + systemID + `$`).MatchString
 )
 
 func nodeID(system, circuit string) string {
@@ -93,6 +94,10 @@ func (s *isis) read(l *lsp, text string) (err error) {
 	case "Local Interface IP Address(es)":
 		if s.adjacent {
 			l.Adjacencies[len(l.Adjacencies)-1].Addr, err = address(word)
+		}
+	default: // an LSP does not count its links, so this is all that shows one to be garbled
+		if partOfAdjacency.MatchString(text) {
+			return fmt.Errorf("%.100q is a part of a link, and cannot be read", text)
 		}
 	}
 	return err

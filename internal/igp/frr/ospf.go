@@ -1,6 +1,7 @@
 package frr
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -10,6 +11,9 @@ import (
 
 // maxAge is that of an LSA which has been withdrawn. RFC 2328 has it, and the sizes of LSAs.
 const maxAge = 3600
+
+// linesOfLink come before its metric: its kind, its ID and its data.
+const linesOfLink = 3
 
 // ospf reads router LSAs and network LSAs.
 type ospf struct {
@@ -28,6 +32,10 @@ type lsa struct {
 	// link and stub are what is known of the latest link.
 	link igp.Adjacency
 	stub route.Addr
+	// A virtual link has the same lines as one that is point-to-point.
+	virtual bool
+	// lines counts that link's, lest one that is garbled or lost take the link with it.
+	lines int
 }
 
 // lan keeps a LAN, which goes by its designated router's address, apart from the router that has this as its ID.
@@ -42,15 +50,26 @@ func (o *ospf) line(text string) (err error) {
 			o.lsa.age, err = number(word)
 		}
 	} else if o.lsa != nil {
-		err = o.lsa.read(key, word, o.area)
+		err = o.lsa.read(text, o.area)
+	} else if key == "LS Type" {
+		err = errors.New("an LSA has lost its first line")
 	}
 	return err
 }
 
-func (l *lsa) read(key, word, area string) (err error) {
+func (l *lsa) read(text, area string) (err error) {
+	key, word := field(text)
 	var n uint32
 	switch key {
+	case "Link connected to", "(Link ID) Neighboring Router ID", "(Link ID) Designated Router address", "(Link ID) Net",
+		"(Link Data) Router Interface address", "(Link Data) Network Mask":
+		l.lines++
+	}
+	switch key {
 	case "LS Type":
+		if l.kind != "" {
+			return errors.New("an LSA has lost its first line")
+		}
 		l.kind, l.LAN = word, word == "network-LSA"
 	case "Link State ID":
 		l.id = word
@@ -64,16 +83,13 @@ func (l *lsa) read(key, word, area string) (err error) {
 		n, err = number(word)
 		l.owed = int(n)
 	case "Link connected to":
-		l.link, l.stub = igp.Adjacency{Scope: area}, route.Silent
-		if word == "a" { // a virtual link has the same lines as one that is point-to-point
-			l.link.Scope = ""
-		}
+		l.link, l.stub, l.virtual = igp.Adjacency{Scope: area}, route.Silent, strings.HasSuffix(text, "Virtual Link")
 	case "(Link ID) Neighboring Router ID":
-		if l.link.Scope != "" {
+		if !l.virtual {
 			l.link.To = word
 		}
 	case "(Link ID) Designated Router address":
-		l.link.To, l.link.Scope = lan(word), area
+		l.link.To = lan(word)
 	case "(Link Data) Router Interface address":
 		if !strings.HasPrefix(word, "0.") { // or else it is the index of an unnumbered interface
 			l.link.Addr, err = address(word)
@@ -87,19 +103,22 @@ func (l *lsa) read(key, word, area string) (err error) {
 			l.Addrs = append(l.Addrs, l.stub)
 		}
 	case "TOS 0 Metric":
+		if l.lines != linesOfLink {
+			return errors.New("the link that ends here has lost a line")
+		}
 		if l.link.Metric, err = number(word); l.link.To != "" {
 			l.Adjacencies = append(l.Adjacencies, l.link)
 		}
-		l.owed--
+		l.owed, l.lines = l.owed-1, 0
 	}
 	return err
 }
 
 func (o *ospf) close() error {
 	l := o.lsa
-	if o.lsa = nil; l == nil || l.kind != "" && l.kind != "router-LSA" && !l.LAN {
+	if o.lsa = nil; l == nil || strings.HasSuffix(l.kind, "-LSA") && l.kind != "router-LSA" && !l.LAN {
 		return nil
-	} else if l.owed != 0 || l.kind == "" {
+	} else if l.owed != 0 || l.id == "" || l.kind != "router-LSA" && !l.LAN {
 		return fmt.Errorf("%w: the LSA of %.40q is not whole", errCut, l.id)
 	} else if len(o.db) > 4*igp.MostRouters {
 		return igp.ErrTooLarge
