@@ -8,15 +8,15 @@ import (
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
-// The paths that an undo leaves cut off, or a null route of some prefixes, may be too small a share of any cell for a roll call to show.
+// The paths that an undo leaves behind, or a null route of some prefixes, may be too small a share of any cell for a roll call to show.
 // But the shards have traced each of them, and can count them.
 
-func (p *Pool) noteCutOff(shard int, s *Sighting) {
+func (p *Pool) noteLeft(shard int, s *Sighting) {
 	if f := p.byID[s.LeftBy]; f != nil && f.Status == event.Undone {
 		if f.cutOff == nil {
-			f.cutOff = map[int]int{}
+			f.cutOff, f.detoured = map[int]int{}, map[int]int{}
 		}
-		f.cutOff[shard] = s.CutOff
+		f.cutOff[shard], f.detoured[shard] = s.CutOff, s.Detoured
 	} else if s.LeftBy == 0 && s.CutOff > 0 {
 		counts, origin := p.swapOf(p.shards[shard].at, &s.Change).cutOff, p.originOf(&s.Change)
 		if counts[origin] == nil {
@@ -41,22 +41,31 @@ func (p *Pool) nulled(now route.Time, c *rollCall, best estimate, found bool) (e
 	return own, true
 }
 
-// scattered returns the whole of the hop at which such paths break off, if they are enough for an event and the best cell has few of them.
+// leftLike returns how many paths an undo is known to have left as it has the sighted one: cut off, or on its detour.
+func (p *Pool) leftLike(s *Sighting) (left int) {
+	f := p.byID[s.LeftBy]
+	if f == nil || f.Status != event.Undone {
+		return 0
+	}
+	counts := f.detoured
+	if s.Change.New.Stop.Broken() {
+		counts = f.cutOff
+	}
+	for _, n := range counts {
+		left += n
+	}
+	return left
+}
+
+// scattered returns the whole of the hop that such paths have left, if they are enough for an event and the best cell has few of them.
 func (p *Pool) scattered(c *rollCall, best estimate, found bool) (estimate, bool) {
-	f := p.byID[c.sighting.LeftBy]
-	if f == nil || f.Status != event.Undone || !c.Change.New.Stop.Broken() || found && best.Wide() {
-		return best, false
-	}
-	cutOff := 0
-	for _, n := range f.cutOff {
-		cutOff += n
-	}
-	if cutOff < slight || found && 2*best.moved >= float64(cutOff) && best.moved >= slight {
+	f, left := p.byID[c.sighting.LeftBy], p.leftLike(&c.sighting)
+	if left < slight || found && (best.Wide() || 2*best.moved >= float64(left) && best.moved >= slight) {
 		return best, false
 	}
 	i := slices.IndexFunc(c.Cells, func(cell cause.Cell) bool { return cell.Wide() && slices.Contains(f.cells(), cell) })
 	whole := c.estimate(max(i, 0))
-	whole.moved, whole.paths = float64(cutOff), max(whole.paths, float64(cutOff))
+	whole.moved, whole.paths = float64(left), max(whole.paths, float64(left))
 	return whole, true
 }
 

@@ -17,6 +17,8 @@ type passages map[route.Addr]*passage
 type passage struct {
 	lessons int
 	lost    map[route.Addr]int
+	// looped counts those that went round in circles.
+	looped int
 }
 
 func (ps *passages) at(first route.Addr) *passage {
@@ -43,8 +45,13 @@ func (ps *passages) add(c *cause.Change) {
 	}
 	p := ps.at(lost[0])
 	p.lessons++
+	loops := c.New.Stop == route.Loop
+	if loops {
+		p.looped++
+	}
 	// A path that only gained hops, or lost silent ones, has lost the way between two that it kept.
-	if !slices.Contains(c.Zone.Old, lost[0]) && c.Zone.Branch.Answers() && c.Zone.Branch != lost[0] {
+	// So has one that loops: once routers agree, a detour soon leads back to the hops beyond.
+	if (loops || !slices.Contains(c.Zone.Old, lost[0])) && c.Zone.Branch.Answers() && c.Zone.Branch != lost[0] {
 		p.lost[c.Zone.Branch]++
 	}
 	for _, hop := range lost {
@@ -55,11 +62,17 @@ func (ps *passages) add(c *cause.Change) {
 func (ps *passages) absorb(from passages) {
 	for first, o := range from {
 		p := ps.at(first)
-		p.lessons += o.lessons
+		p.lessons, p.looped = p.lessons+o.lessons, p.looped+o.looped
 		for hop, n := range o.lost {
 			p.lost[hop] += n
 		}
 	}
+}
+
+// LoopsBefore reports whether most of the lessons that lost a hop first went round in circles.
+func (e *Footprint) LoopsBefore(first route.Addr) bool {
+	p := e.passages[first]
+	return p != nil && 2*p.looped > p.lessons
 }
 
 // OpensAt reports whether a passage begins at a hop, and a route has every hop that nearly all its lessons lost.

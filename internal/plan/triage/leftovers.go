@@ -21,10 +21,13 @@ import (
 
 // leftovers are the paths that have been traced on an event's detour when routers should have converged after its undo.
 type leftovers struct {
-	// traced holds when each was first traced after the undo, and since when it was first put to the pool.
-	// cutOff counts those of the latter whose routes were broken.
-	traced, since map[scene.Path]route.Time
-	cutOff        int
+	// traced holds when each was first traced after the undo, and told those that have been put to the pool.
+	// cutOff counts those of the latter whose routes were broken, and detoured those on the event's usual detour.
+	traced           map[scene.Path]route.Time
+	told             map[scene.Path]bool
+	cutOff, detoured int
+	// grew is when one was last added to them.
+	grew route.Time
 	// latest are those that each vantage point has added last.
 	latest map[*scene.Vantage][]routeset.Dest
 	// sighted is the time until which its rate of sightings is spent, and relapsed when the whole event was last sighted again.
@@ -33,7 +36,7 @@ type leftovers struct {
 
 func (p *Triage) leftoversOf(e *scene.Footprint) *leftovers {
 	if p.leftovers[e] == nil {
-		p.leftovers[e] = &leftovers{traced: map[scene.Path]route.Time{}, since: map[scene.Path]route.Time{}, latest: map[*scene.Vantage][]routeset.Dest{}}
+		p.leftovers[e] = &leftovers{traced: map[scene.Path]route.Time{}, told: map[scene.Path]bool{}, latest: map[*scene.Vantage][]routeset.Dest{}}
 	}
 	return p.leftovers[e]
 }
@@ -57,7 +60,7 @@ func (p *Triage) ForgetLeftovers() {
 }
 
 const (
-	// leftoverLife is how long a path is put to the pool before it is taken to be on its own.
+	// leftoverLife is how long after the last was found they are put to the pool, before each is taken to be on its own.
 	leftoverLife      = 40 * time.Second
 	leftoverSightings = 4 // a second
 	// mostLatest are plenty for a roll call.
@@ -89,25 +92,28 @@ func (p *Triage) leftOver(now route.Time, o scene.Path, r route.Route, at route.
 	})
 	// An event that has found the path by itself needs no help.
 	found := slices.ContainsFunc(p.books.AccountsAt(o.V), func(a *report.Account) bool { return a.Report().Began > e.Began && a.Reports(o.Dest) })
-	if len(c.Zones) == 0 || found && len(l.since) == 0 || p.adoptLeftover(now, c, e) {
+	if len(c.Zones) == 0 || found && len(l.told) == 0 || p.adoptLeftover(now, c, e) {
 		return
 	}
 	// Time without the pool does not count.
-	if _, known := l.since[o]; !known || now.Sub(p.PoolHeard) > term.LeastGap {
-		if l.since[o] = at; !known {
-			l.latest[o.V] = term.Newest(append(l.latest[o.V], o.Dest), mostLatest)
-		}
-		if !known && r.Stop.Broken() {
+	if !l.told[o] || now.Sub(p.PoolHeard) > term.LeastGap {
+		l.grew = max(l.grew, at)
+	}
+	if !l.told[o] {
+		l.told[o], l.latest[o.V] = true, term.Newest(append(l.latest[o.V], o.Dest), mostLatest)
+		if r.Stop.Broken() {
 			l.cutOff++
+		} else if !found && e.OnDetour(r) {
+			l.detoured++
 		}
 	}
-	if at.Sub(l.since[o]) > leftoverLife {
+	if at.Sub(l.grew) > leftoverLife {
 		return
 	}
 	o.V.Linger(o.Dest, at) // it keeps its earlier route meanwhile, by which a roll call asks it
 	if spend.Allow(&l.sighted, now, leftoverSightings) {
 		s := p.sighting(c, c.Zones[0])
-		s.LeftBy, s.CutOff = e.ID, l.cutOff
+		s.LeftBy, s.CutOff, s.Detoured = e.ID, l.cutOff, l.detoured
 		p.Outbox.Sightings = append(p.Outbox.Sightings, s)
 	}
 }
@@ -121,7 +127,7 @@ func (p *Triage) leftBehind(e *scene.Footprint, o scene.Path, from, r route.Rout
 	}
 	if r.Stop.Broken() {
 		wait = term.MendedBy
-	} else if p.scene.Find(e.ID) != nil && len(l.since) == 0 {
+	} else if p.scene.Find(e.ID) != nil && len(l.told) == 0 {
 		return false // it has come again, and that round must end first
 	} else if !slices.ContainsFunc(e.Sites(), func(q *scene.Site) bool { return q.Cell.Left(from, r) }) {
 		return false

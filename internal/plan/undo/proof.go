@@ -50,7 +50,7 @@ func (e *Panel) forgetProof(now route.Time) {
 
 // weighCheck takes in that a hop has answered a moved path again. That is enough where paths lost no other, or were cut off just before it.
 func (a *looker) weighCheck(now route.Time, d routeset.Dest, hop route.Addr) {
-	if cuts := a.e.OnlyCuts(); a.e.OpensAt(hop, func(lost route.Addr) bool { return cuts || lost == hop }) {
+	if cuts := a.e.OnlyCuts() && !a.e.LoopsBefore(hop); a.e.OpensAt(hop, func(lost route.Addr) bool { return cuts || lost == hop }) {
 		a.passed(now, d)
 	}
 }
