@@ -31,6 +31,8 @@ type question struct {
 	second int
 	// toEnd says that it asks only whether the destination answers.
 	toEnd bool
+	// predicted says that it was aimed by the member's predicted route.
+	predicted bool
 	// drawnBy is the part, if any, that picked it as a sample. That may be at an earlier hop.
 	drawnBy *Part
 	booking spend.Booking
@@ -152,10 +154,16 @@ func (x *question) bookingAt(ttl int, chance float64) spend.Booking {
 		b.Hits = append(b.Hits, p.spend.Hits(chance, x.moved)...)
 	}
 	if !x.q.Dark {
-		b.Silence[0] = 0xff
-		binary.BigEndian.PutUint64(b.Silence[8:], uint64(x.e.ID))
+		b.Silence = x.e.silence()
 	}
 	return b
+}
+
+// silence stands for the router of all the event's checks that get no reply.
+func (e *Set) silence() (router route.Addr) {
+	router[0] = 0xff
+	binary.BigEndian.PutUint64(router[8:], uint64(e.ID))
+	return router
 }
 
 // reading is what a check showed.
@@ -221,6 +229,10 @@ func (x *question) judge(now route.Time, f *shard.Finding) reading {
 		// A balancer's other way is no move, if the vantage point still has this one.
 		return inPlace
 	case reply == expected || p.evidence.OtherWay(x.was, f) || x.mayBeHome(x.member, ttl, reply):
+		return unread
+	case x.predicted && x.foreseen(r):
+		return gone
+	case x.predicted:
 		return unread
 	}
 	k := ttl - x.hop - nearest
@@ -297,6 +309,9 @@ func (x *question) task(purpose probe.Purpose, fair bool, done func(reading)) sp
 		case found == gone:
 			x.offHop.Add(uint32(f.Dest))
 			x.record(now, i, f.Result.At, dark, fair)
+		case found == unread && x.predicted && x.missed.CheckedAdd(uint32(f.Dest)):
+			x.idle = 0
+			x.Rouse()
 		case found == strange:
 			x.v.TraceSoon(now, spend.Suspect{Dest: f.Dest, TTL: int(f.Result.TTL)}, route.Silent)
 			fallthrough

@@ -40,8 +40,8 @@ func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 				weight *= 2 * spend.PerTrace
 			}
 			next := func() (spend.Task, bool) { return t.nextVerification(now) }
-			// A part that can be verified within a minute is, and so is one that nothing else can settle.
-			if !t.q.model.Hashed() && (len(t.Dests) > 60*a.v.Budget() || now.Sub(t.q.Seen) > term.Pursuit/2 || a.v.IsPressed(now) && len(t.Dests) > 2*a.v.Budget()) {
+			// A part that can be verified within two minutes is, and so is one that nothing else can settle.
+			if !t.q.model.Hashed() && (len(t.Dests) > 90*a.v.Budget() || now.Sub(t.q.Seen) > term.Pursuit || a.v.IsPressed(now) && len(t.Dests) > 2*a.v.Budget()) {
 				next = a.v.Rest(now, next)
 			}
 			lanes = append(lanes, spend.Lane{Weight: weight, Next: next})
@@ -113,6 +113,17 @@ func (t *Part) verify(now route.Time, i int32) (spend.Task, bool) {
 	fair := (!g.tried || t.e.p.rng.IntN(32) == 0) && spend.Allow(&q.audited, now, auditsPerSecond*q.share()+2)
 	if g.standing == inferredMoved && !fair {
 		aim = toVerify
+	}
+	if aim == toVerify && t.e.large() {
+		// Until traces have shown the detour, nobody can say where its checks would end.
+		if len(q.tells.all) < fewLessons && now.Sub(q.Seen) < term.Converging/8 {
+			return spend.Task{}, false
+		}
+		if x, aimed := t.aimByRoute(now, i); x != nil {
+			return x.task(probe.Verify, false, nil), true
+		} else if aimed {
+			return spend.Task{}, false
+		}
 	}
 	x, ok := t.ask(now, i, aim, pace.Idle)
 	if !ok {

@@ -31,8 +31,8 @@ type Set struct {
 	// asked holds until when the first sample of each origin is waited for.
 	asked map[atlas.Origin]route.Time
 	// checks and traces learn which routers the probes of moved paths end at, the former for each distance from a site.
-	checks [offsets]pace.Forecast
-	traces pace.Forecast
+	checks, aims [offsets]pace.Forecast
+	traces       pace.Forecast
 	// refreshed is when the word last was.
 	refreshed route.Time
 	// turn is the site that is the first to be worked on.
@@ -55,7 +55,9 @@ type Holding struct {
 	untested roaring.Bitmap
 	// leftovers were found still cut off between an undo and this round. Until they are traced again, the ledger takes that cut for their old route.
 	leftovers roaring.Bitmap
-	swapsDue  []*swapTest
+	// missed have had a check that was aimed by their predicted route, and showed nothing.
+	missed   roaring.Bitmap
+	swapsDue []*swapTest
 	// wanted are the paths to trace next, as of wantedAt. tracingAll says that more will be as soon as these have gone.
 	wanted     []routeset.Dest
 	wantedAt   route.Time
