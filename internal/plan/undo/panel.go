@@ -32,6 +32,7 @@ type Panel struct {
 	back, away int
 	// cutOff holds the site of each of those that found its path still cut off.
 	cutOff []cause.SiteID
+	laggards []laggard
 	// reserved is the time until which its own part of the budget is spent.
 	reserved route.Time
 	// drought counts the looks that have been due since the last that gave a vote at a site, and dry is when the first was.
@@ -59,6 +60,7 @@ func (e *Panel) SendLooks(now route.Time) {
 		e.ebbed = 0
 		e.DistrustStays()
 	}
+	e.askLaggards(now)
 	switch {
 	case e.Stirring(now), now.Sub(e.Hurried()) < scene.RecantAfter:
 		rate = stirredLooks
@@ -91,6 +93,7 @@ func (a *looker) noteLook(now route.Time, t *site.Part, d routeset.Dest, back, c
 	if back {
 		t.Site.SawBack(now)
 	} else if a.v.Claimed(d) <= 1 && a.e.p.State.Follows(roster.SecondVersion) {
+		a.e.noteLaggard(now, t, d)
 		if t.Site.CountAway(); cutOff && a.e.Cuts() {
 			a.e.cutOff = append(a.e.cutOff, t.Site.ID)
 		}
