@@ -56,7 +56,7 @@ func (a *canvass) lookLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	case a.e.Background || a.v.IsPressed(now) && now.Sub(a.e.Began) > term.Converging/4 && best < 2*promising:
 		weight /= 8
 	}
-	return append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSurveys(now, a.e.Young(now) || best >= promising, from(worthLooking))})
+	return append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSurveys(now, a.e.Young(now) || best >= promising, a.e.p.spend.Foresee(now, &a.e.lookEnds, from(worthLooking)))})
 }
 
 // moreToList reports whether more candidates are to come.

@@ -57,9 +57,11 @@ type Search struct {
 	// yields holds what the shard's checks of each rank have found.
 	yields   map[rankKey]*yield
 	throttle pace.Throttle
-	survey   survey
-	nearby   nearby
-	audit    auditing
+	// lookEnds and traceEnds learn which routers its looks and its strays' traces end at.
+	lookEnds, traceEnds pace.Forecast
+	survey              survey
+	nearby              nearby
+	audit               auditing
 }
 
 // canvass is one vantage point's part in a search.

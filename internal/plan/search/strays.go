@@ -127,15 +127,19 @@ func (a *canvass) keepMismatches(now route.Time) {
 // strayLanes adds their traces. One finds a single path, so while samples press it gets no more than its probes are worth.
 func (a *canvass) strayLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	weight, pressed := spend.SuspectWeight*spend.PerTrace, a.v.IsPressed(now)
-	if next := func() (spend.Task, bool) { return a.nextStray(now, &a.strays.likely) }; len(a.strays.likely) > 0 && (pressed || a.e.Background || a.strays.share() < promising) {
+	if next := a.straysOf(now, &a.strays.likely); len(a.strays.likely) > 0 && (pressed || a.e.Background || a.strays.share() < promising) {
 		lanes = append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSuspects(now, next)})
 	} else if len(a.strays.likely) > 0 {
 		lanes = append(lanes, spend.Lane{Weight: 3 * weight, Next: a.v.ForSurveys(now, true, next)})
 	}
-	if next := func() (spend.Task, bool) { return a.nextStray(now, &a.strays.possible) }; len(a.strays.possible) > 0 && now.Sub(a.e.Began) < term.Pursuit {
+	if next := a.straysOf(now, &a.strays.possible); len(a.strays.possible) > 0 && now.Sub(a.e.Began) < term.Pursuit {
 		lanes = append(lanes, spend.Lane{Weight: weight / 4, Next: a.v.Rest(now, a.v.ForSuspects(now, next))})
 	}
 	return lanes
+}
+
+func (a *canvass) straysOf(now route.Time, queue *[]stray) spend.NextTask {
+	return a.e.p.spend.Foresee(now, &a.e.traceEnds, func() (spend.Task, bool) { return a.nextStray(now, queue) })
 }
 
 func (a *canvass) nextStray(now route.Time, queue *[]stray) (spend.Task, bool) {

@@ -70,7 +70,7 @@ func (x *question) book(now route.Time, ttl int, hops []route.Addr) bool {
 	if slices.ContainsFunc(hops, func(hop route.Addr) bool { return !p.spend.Pacer.Free(now, p.Router(hop), pace.Idle) }) {
 		return false
 	}
-	x.booking = spend.Booking{Hits: p.spend.Hits(chance, hops...), Forecast: &x.e.aims[min(max(ttl-x.hop-nearest, 0), offsets-1)], Silence: x.e.silence()}
+	x.booking = spend.Booking{Hits: append(p.spend.Hits(chance, hops...), p.spend.Hits(0, x.was.At(ttl))...), Forecast: &x.e.aims[min(max(ttl-x.hop-nearest, 0), offsets-1)], Silence: x.e.silence()}
 	if !p.spend.Fits(now, pace.Idle, x.booking) {
 		return false
 	}

@@ -147,9 +147,8 @@ func (t *Part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question,
 func (x *question) bookingAt(ttl int, chance float64) spend.Booking {
 	p := x.e.p
 	b := spend.Booking{Forecast: &x.e.checks[min(ttl-x.hop-nearest, offsets-1)]}
-	if chance < 0.9 || x.aim == toReturn {
-		b.Hits = p.spend.Hits(1-chance, x.was.At(ttl))
-	}
+	// However unlikely the old hop is, an undo brings all the checks to it at once.
+	b.Hits = p.spend.Hits(1-chance, x.was.At(ttl))
 	if chance > 0.1 {
 		b.Hits = append(b.Hits, p.spend.Hits(chance, x.moved)...)
 	}

@@ -67,8 +67,10 @@ func (v *Prober) likely(t *Task) Booking {
 	}
 	var b Booking
 	for _, hop := range hops {
-		if hop.Answers() {
-			b.Hits = append(b.Hits, v.p.Hit(v.p.standIn(hop), 1))
+		if other := v.p.standIn(hop); other != hop && t.Kind != probe.Check {
+			b.Hits = append(b.Hits, v.p.Hit(other, probesPerHop))
+		} else if hop.Answers() {
+			b.Hits = append(b.Hits, v.p.Hit(other, 1))
 		}
 	}
 	return b
@@ -140,8 +142,8 @@ func (p *Spender) traceHits(f *shard.Finding, hits []pace.Hit) []pace.Hit {
 	return hits
 }
 
-// foresee holds some work to the cap by where its own probes have lately ended.
-func (p *Spender) foresee(now route.Time, f *pace.Forecast, next NextTask) NextTask {
+// Foresee holds some work to the cap by where its own probes have lately ended. Its orders must be alike, or many would hide the routers of a few.
+func (p *Spender) Foresee(now route.Time, f *pace.Forecast, next NextTask) NextTask {
 	return func() (Task, bool) {
 		if !p.Fits(now, pace.Pressing, Booking{Forecast: f}) {
 			return Task{}, false
@@ -161,7 +163,10 @@ func (v *Prober) withinCap(now route.Time, queue *Tasks) NextTask {
 	discovering := v.p.discovering(now)
 	// A roll call needs its samples within seconds, however small the shard's part of the cap.
 	roll := time.Duration(2 * term.RollDraw / (v.p.cap.Limit * v.p.cap.Share) * float64(time.Second))
-	refused, ahead := 0, max(pace.Urgent, pace.Urgency(min(roll, urgentSavings)))
+	refused, ahead := 0, pace.Urgent
+	if discovering {
+		ahead = max(ahead, pace.Urgency(min(roll, urgentSavings)))
+	}
 	return func() (Task, bool) {
 		for ; refused < min(len(*queue), 8*Refusals); refused++ {
 			t, _ := queue.Next()

@@ -117,7 +117,7 @@ func (v *Prober) ForSurveys(now route.Time, young bool, next NextTask) NextTask 
 	if !young {
 		share = v.trickle(now, share)
 	}
-	return v.shares.surveys.Limit(now, share, v.budget, v.p.foresee(now, &v.p.surveys, next))
+	return v.shares.surveys.Limit(now, share, v.budget, next)
 }
 
 // ForAudits holds audits to their share.
@@ -125,12 +125,8 @@ func (v *Prober) ForAudits(now route.Time, next NextTask) NextTask {
 	return v.shares.audits.Limit(now, auditShare, v.budget, next)
 }
 
-// ForSuspects holds a search's traces of mismatches to the cap, and to the share that they have with triage's.
+// ForSuspects holds the traces of mismatches, a search's and triage's, to their share.
 func (v *Prober) ForSuspects(now route.Time, next NextTask) NextTask {
-	return v.asSuspects(now, v.p.foresee(now, &v.p.surveys, next))
-}
-
-func (v *Prober) asSuspects(now route.Time, next NextTask) NextTask {
 	return v.shares.suspects.Limit(now, v.suspectShare(now), v.budget, next)
 }
 

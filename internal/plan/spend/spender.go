@@ -22,8 +22,6 @@ type Spender struct {
 	names    names
 	// standIns leads from a stored hop to the one that has lately answered in its place.
 	standIns map[route.Addr]route.Addr
-	// surveys learns where the probes of all searches for further sites end.
-	surveys  pace.Forecast
 	scratch  []pace.Hit
 	excluded exclusions
 	// traces holds when a mismatch at each hop was last sent to be traced.

@@ -69,7 +69,7 @@ func (v *Prober) SuspectLane(now route.Time, lanes []Lane, needless func(routese
 	if len(v.suspects) == 0 {
 		return lanes
 	}
-	return append(lanes, Lane{Weight: SuspectWeight * PerTrace, Next: v.asSuspects(now, func() (Task, bool) { return v.nextSuspect(now, needless) })})
+	return append(lanes, Lane{Weight: SuspectWeight * PerTrace, Next: v.ForSuspects(now, func() (Task, bool) { return v.nextSuspect(now, needless) })})
 }
 
 // TraceLater leaves a path to the chores.

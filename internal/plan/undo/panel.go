@@ -31,7 +31,7 @@ type Panel struct {
 	// back and away count the looks that the pool has not had.
 	back, away int
 	// cutOff holds the site of each of those that found its path still cut off.
-	cutOff []cause.SiteID
+	cutOff   []cause.SiteID
 	laggards []laggard
 	// reserved is the time until which its own part of the budget is spent.
 	reserved route.Time
