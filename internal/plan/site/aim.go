@@ -2,13 +2,13 @@ package site
 
 import (
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/route/detour"
 )
 
 // The routers at a site can verify only a few hundred paths a second. But a path's predicted route shows every TTL at
@@ -27,8 +27,9 @@ func (t *Part) aimByRoute(now route.Time, i int32) (x *question, aimed bool) {
 	}
 	x = &question{Part: t, member: i, aim: toVerify, was: t.before(i), predicted: true}
 	x.hop, x.own = slices.Index(x.was.Hops, t.q.Cell.Hop)+1, scene.Telling(t.q.Cell, x.was)
-	guess, ok := l.Detours.Predict(detour.Path{VP: t.v.Name, Old: x.was})
-	if t.e.p.Worked(40); !ok || x.own == 0 || guess.Stop.Broken() {
+	var buf [route.MaxHops]route.Addr
+	guess, ok := l.Detours.Sketch(buf[:0], t.v.Name, x.was)
+	if t.e.p.Worked(20); !ok || x.own == 0 || guess.Stop.Broken() {
 		return nil, false
 	}
 	last, again := len(x.was.Hops), t.missed.Contains(uint32(d))
@@ -37,8 +38,8 @@ func (t *Part) aimByRoute(now route.Time, i int32) (x *question, aimed bool) {
 		if again {
 			ttl = n + 1
 		}
-		if hops := x.tellers(guess, ttl); len(hops) > 0 {
-			if aimed = true; x.book(now, ttl, hops) {
+		if was, is := x.was.At(ttl), guess.Expect(ttl); was.Answers() && is.Answers() && was != is && !t.v.Forks().Varies(x.was, ttl) {
+			if aimed = true; x.book(now, ttl, is) {
 				return x, true
 			}
 		}
@@ -46,38 +47,20 @@ func (t *Part) aimByRoute(now route.Time, i int32) (x *question, aimed bool) {
 	return nil, aimed
 }
 
-// tellers returns the hops that may answer a TTL on a predicted route, if each of them would show the move.
-func (x *question) tellers(guess detour.Prediction, ttl int) []route.Addr {
-	was, is := x.was.At(ttl), guess.Expect(ttl)
-	if !was.Answers() || !is.Answers() || was == is || x.v.Forks().Varies(x.was, ttl) {
-		return nil
-	}
-	hops := []route.Addr{is}
-	for _, c := range guess.Choices {
-		if c.TTL == ttl {
-			hops = append(hops, c.Others...)
-		}
-	}
-	if slices.Contains(hops, was) {
-		return nil
-	}
-	return hops
-}
-
-// book aims the check at a TTL, if all who may answer there have room.
-func (x *question) book(now route.Time, ttl int, hops []route.Addr) bool {
-	p, chance := x.e.p, 1/float64(len(hops))
-	if slices.ContainsFunc(hops, func(hop route.Addr) bool { return !p.spend.Pacer.Free(now, p.Router(hop), pace.Idle) }) {
+// book aims the check at a TTL, if the hop that should answer there has room.
+func (x *question) book(now route.Time, ttl int, hop route.Addr) bool {
+	p := x.e.p
+	router := p.Router(hop)
+	if !p.spend.Pacer.Free(now, router, pace.Idle) {
 		return false
 	}
-	x.booking = spend.Booking{Hits: append(p.spend.Hits(chance, hops...), p.spend.Hits(0, x.was.At(ttl))...), Forecast: &x.e.aims[min(max(ttl-x.hop-nearest, 0), offsets-1)], Silence: x.e.silence()}
+	forecast := &x.e.aims[min(max(ttl-x.hop-nearest, 0), offsets-1)]
+	x.booking = spend.Booking{Hits: []pace.Hit{p.spend.Hit(hop, 1), p.spend.Hit(x.was.At(ttl), 0)}, Forecast: forecast, Silence: x.e.silence()}
 	if !p.spend.Fits(now, pace.Idle, x.booking) {
 		return false
 	}
-	for _, hop := range hops {
-		p.spend.Pacer.Book(now, p.Router(hop), chance, x.q.rate())
-	}
-	x.ttls, x.moved = spend.TTLs{uint8(ttl)}, hops[0]
+	p.spend.Pacer.Book(now, router, 1, x.q.rate())
+	x.ttls, x.moved = spend.TTLs{uint8(ttl)}, hop
 	return true
 }
 
@@ -85,4 +68,20 @@ func (x *question) book(now route.Time, ttl int, hops []route.Addr) bool {
 // Far from the site, any other may be some other change.
 func (x *question) foreseen(r *probe.Result) bool {
 	return r.Hop == x.moved || x.was.Crosses(r.Hop) || x.q.familiarity(r.Hop) >= familiar
+}
+
+// noteAttempt holds a large event to so many refused checks a second in this shard, and two for each that goes.
+// Where the cap is the limit nearly all are refused, and each has cost a prediction.
+func (a *Holding) noteAttempt(now route.Time, sent bool) {
+	const perShard, least = 400, 10
+	if !a.e.large() {
+		return
+	}
+	perSecond := max(perShard*float64(a.Reported().GetCardinality())/float64(max(a.e.Reported(), 1)), least)
+	a.refusedUntil = max(a.refusedUntil, now.Add(-time.Second/2))
+	if each := time.Duration(float64(time.Second) / perSecond); sent {
+		a.refusedUntil = a.refusedUntil.Add(-2 * each)
+	} else {
+		a.refusedUntil = a.refusedUntil.Add(each)
+	}
 }

@@ -74,7 +74,7 @@ func (t *Part) nextVerification(now route.Time) (spend.Task, bool) {
 	q := t.q
 	// The paths in doubt come before those that are reported already.
 	doubting := (q.model.Hashed() || t.Unsure.GetCardinality() > t.Mute.GetCardinality()) && t.doubts > 0 && !t.Unsure.IsEmpty()
-	for steps, refused := 0, 0; steps < 512 && refused < spend.Refusals && t.idle < len(t.Dests); steps++ {
+	for steps, refused := 0, 0; steps < 512 && refused < spend.Refusals && t.idle < len(t.Dests) && t.refusedUntil <= now; steps++ {
 		t.cursor = (t.cursor + t.stride) % len(t.Dests)
 		i := int32(t.cursor)
 		if len(t.heavy) > 0 && q.assessed.Sub(q.Seen) > time.Second {
@@ -95,7 +95,8 @@ func (t *Part) nextVerification(now route.Time) (spend.Task, bool) {
 			}
 			continue
 		}
-		if job, ok := t.verify(now, i); ok {
+		job, ok := t.verify(now, i)
+		if t.noteAttempt(now, ok); ok {
 			return job, true
 		}
 		refused++

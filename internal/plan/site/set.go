@@ -31,6 +31,7 @@ type Set struct {
 	// asked holds until when the first sample of each origin is waited for.
 	asked map[atlas.Origin]route.Time
 	// checks and traces learn which routers the probes of moved paths end at, the former for each distance from a site.
+	// aims are like checks, for those that went by a predicted route.
 	checks, aims [offsets]pace.Forecast
 	traces       pace.Forecast
 	// refreshed is when the word last was.
@@ -56,8 +57,10 @@ type Holding struct {
 	// leftovers were found still cut off between an undo and this round. Until they are traced again, the ledger takes that cut for their old route.
 	leftovers roaring.Bitmap
 	// missed have had a check that was aimed by their predicted route, and showed nothing.
-	missed   roaring.Bitmap
-	swapsDue []*swapTest
+	missed roaring.Bitmap
+	// refusedUntil is the time until which the cap has refused enough of its verifying checks.
+	refusedUntil route.Time
+	swapsDue     []*swapTest
 	// wanted are the paths to trace next, as of wantedAt. tracingAll says that more will be as soon as these have gone.
 	wanted     []routeset.Dest
 	wantedAt   route.Time
