@@ -72,10 +72,22 @@ The wrong route, on seed 200113, was traced 0.56 s into a router's repair, and s
 
 **A wrong first reading.** `eval` exits with 1 on a wrong answer, and a script that kept only the runs that succeeded found no fault in either build.
 
+## Loops, and sites that lag
+
+**A loop's passage begins with the hop before it.** A check at the hop beyond a loop had passed for a repair, though a detour leads back there as soon as routers agree. Such a round now needs a trace with both hops, or is marked `repair_unseen`.
+`TestALoopWhileRoutersConvergeIsNotCalledMended` passes on six seeds. The loop and its detour are still two events.
+
+**Why undos took 12 s more than routers did.** Counting the votes of `bad-day.yaml` with seed 66002, in `eval` at full size, ruled out the cap and the shares: nearly every look that was due gave a vote.
+The link's were 97% back within 5 s, and it closed after 14.5 s. The de-peering's were 96% back after 17 s, and it closed after 26 s.
+The pool waits 12 s for an emptied site that one look has found away. That look came while its routers converged, and 40 random looks a second seldom come to one of hundreds of small sites twice.
+
+The panel now asks each such site again, once a second (`undo/laggards.go`). Those looks have no vote, and only a return counts, or one odd path could make its site stuck.
+`TestAnUndoDoesNotWaitForSmallSitesThatWereSlowToReturn` fails on four seeds of four without it.
+
 ## What is left
 
 - Nearly all the wrong marks that were read are second events of one cause, on a way that paths took only while routers converged. No path comes back there, so no rule on replies can clear them. That takes better grouping.
-- An event for the loops of a slow reroute's first seconds still ends while the reroute lasts, as in `bad-day.yaml` with seed 62001.
+- An event for the loops of a slow reroute's first seconds still ends while the reroute lasts, though with the mark.
 - Twice the scorer credited a black hole on a detour to the link whose detour it was, and so took a true mark for a wrong one (seeds 200021 and 200059).
 - If a later change takes *all* of a round's paths elsewhere, the repair changes no reply, and the round stays open. `TestALinkIsSeenMendedThoughALaterChangeKeepsItsPathsAway` asks for just that. To pass it, the round would have to end before its repair, and so would every one whose detour fails.
 - A path counts as home only on its very route, so a balancer there keeps a deserted round open (seed 200025).
