@@ -18,7 +18,11 @@ One run each of `eval`, 40 vantage points, a link of 100,000 paths, `icmp_rate: 
 | [One check at the far end, learning each leg's change of length](aiming/far-ends.patch), with one forecast for the site | 0.222 | | |
 | That with a forecast for each leg and distance, and all the budget for parts of up to 90 s of it | 0.279 | 0.292 | 0.033 |
 | By the whole prediction, with its choices, and that share | 0.262 | 0.404 | 0.037 |
-| **By a sketch of it, with refusals bounded** | **0.283** | **0.374** | |
+| By a sketch of it, with refusals bounded | 0.283 | 0.374 | |
+| **And silence far from the site booked where it was expected** | **0.173** | | |
+
+The last was for a link of 311,000 paths (seed 2, after 42 s), where it took 0.115 to 0.220 under a bound of 0.55. All of an event's silences had counted as one router's, and that was most of the refusals.
+Its run of seed 1 had a duplicate event, whose search took the budget. One run cannot tell whether that was chance.
 
 The far ends alone need no prediction, and do as well where predictions are poor (seed 1 has 0.18 right). But on seed 3 only 28% of the paths change length, and the rest differ at many routers that only a prediction names.
 The sketch has no choices and takes a third of the time. A balancer's other ways are then booked by the forecast for their distance.

@@ -15,6 +15,9 @@ import (
 // which it differs, and who would answer there. If it has changed its length, those go on to its far end, where routes
 // have fanned out over thousands of routers.
 
+// fansOut is about how many hops beyond a site its routes have parted.
+const fansOut = 2
+
 // large reports whether one router would need over twenty seconds to answer for all the event's paths.
 func (e *Set) large() bool { return float64(e.Size()) > 20*e.p.spend.Rate(1) }
 
@@ -55,7 +58,11 @@ func (x *question) book(now route.Time, ttl int, hop route.Addr) bool {
 		return false
 	}
 	forecast := &x.e.aims[min(max(ttl-x.hop-nearest, 0), offsets-1)]
-	x.booking = spend.Booking{Hits: []pace.Hit{p.spend.Hit(hop, 1), p.spend.Hit(x.was.At(ttl), 0)}, Forecast: forecast, Silence: x.e.silence()}
+	x.booking = spend.Booking{Hits: []pace.Hit{p.spend.Hit(hop, 1), p.spend.Hit(x.was.At(ttl), 0)}, Forecast: forecast}
+	// Near the site all silence may be one router's. Further on it is that of many.
+	if slices.Index(x.was.Hops, hop) < x.hop+fansOut {
+		x.booking.Silence = x.e.silence()
+	}
 	if !p.spend.Fits(now, pace.Idle, x.booking) {
 		return false
 	}
