@@ -39,6 +39,9 @@ func (f *Forecast) Note(hits []Hit) {
 	f.hits = f.hits[:min(len(f.hits), 2*most)]
 }
 
+// Cold reports whether it has heard of too few orders to foretell the next.
+func (f *Forecast) Cold() bool { return f.orders < 8 }
+
 // Hits returns the routers that get a fair part of the probes, and how many for each order. The result is read-only.
 func (f *Forecast) Hits() []Hit {
 	const slight = 0.04

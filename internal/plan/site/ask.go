@@ -90,7 +90,7 @@ func (t *Part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question,
 		if chance < 0.9 && !p.spend.Pacer.Free(now, old, u) || chance > 0.1 && aim != toReturn && !p.spend.Pacer.Free(now, next, u) {
 			return false
 		}
-		if x.booking = x.bookingAt(ttl, chance); u < pace.Urgent && !p.spend.Fits(now, u, x.booking) {
+		if x.booking = x.bookingAt(ttl, chance, u); u < pace.Urgent && !p.spend.Fits(now, u, x.booking) {
 			return false
 		}
 		p.spend.Pacer.Book(now, old, 1-chance, q.rate())
@@ -144,7 +144,7 @@ func (t *Part) ask(now route.Time, i int32, aim aim, u pace.Urgency) (*question,
 }
 
 // bookingAt returns where the check is expected to end if it asks a TTL.
-func (x *question) bookingAt(ttl int, chance float64) spend.Booking {
+func (x *question) bookingAt(ttl int, chance float64, u pace.Urgency) spend.Booking {
 	p := x.e.p
 	b := spend.Booking{Forecast: &x.e.checks[min(ttl-x.hop-nearest, offsets-1)]}
 	// However unlikely the old hop is, an undo brings all the checks to it at once.
@@ -154,6 +154,10 @@ func (x *question) bookingAt(ttl int, chance float64) spend.Booking {
 	}
 	if !x.q.Dark {
 		b.Silence = x.e.silence()
+	}
+	// Until some have been answered, a new event's checks may all end at one router, however many sites they are for.
+	if u == pace.Idle && !x.q.Dark && b.Forecast.Cold() {
+		b.Hits = append(b.Hits, pace.Hit{Router: b.Silence, Hop: b.Silence, Probes: chance})
 	}
 	return b
 }
