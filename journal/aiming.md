@@ -39,3 +39,17 @@ The share of the budget was not measured alone. On seed 1 five vantage points ha
 **The aim of 0.8 of the bound is not met.** The bound gives one event 78% of each budget from its sixth second on.
 Beside other events the search and samples take most of that, by design. Where routes keep their length and the detour's routers ration replies, as on seed 4, nothing was gained.
 An outage is verified by traces, which all cross the router before the hole.
+
+## At full size
+
+`bad-day.yaml` with seed 66002 in `eval`, one run each. The last also has the search's cheaper listing, the [lagging sites](one-closing-rule.md#loops-and-sites-that-lag), and [forecasts for each search](hop-cap.md#a-forecast-for-each-search).
+It aimed by the whole prediction, with no bound on refusals and all silence as one router's.
+
+| | `aa9754b6` | Another random stream | Aimed |
+|---|---|---|---|
+| `verified_120` of the link; the de-peering; the shift; the peering | 0.28; 0.95; 0.16; 0.83 | 0.33; 0.94; lost; 0.84 | **0.67**; 0.93; 0.15; 0.88 |
+| Undos seen within 20 s, of five | 3 | 1 | **5** |
+| `false_changed`, nearly all to a few neighbouring destinations | 3 | 3 | 7 |
+| CPU-seconds of verifying, on a crowded machine | | 226 | 369 |
+
+That cost is why the sketch and the bound followed. They were not run at full size.

@@ -74,6 +74,21 @@ That search now waits too. On seed 62002 at full size the busiest router then ha
 Those peaks are the search's traces and bursts, which go out from all shards in the second or two before the first of them is back. `verified_120` of the de-peering fell **from 0.86 to 0.40**, and its `reach_s` went from 7.5 to 10.5.
 Without the site's throttle, 311,000 paths under a cap of 50 were verified to 0.06 at 40 s against 0.04, where the bound is 0.52. One full router still stops a whole distance, and aiming from the far end is not built.
 
+## A forecast for each search
+
+Tagging every probe with the code that made it showed who fills the busiest routers of `bad-day.yaml`, seed 66002, at full size. Mostly it was the search's traces of strays.
+They shared one forecast with fifteen times as many looks, so no router of theirs came to 4% of the probes. Each event's traces and looks now have their own.
+Bursts could book 2.5 s ahead, which was meant for roll calls during a discovery, and now 0.7 s. A moved path's check is booked at its old hop too.
+
+| One run of `eval` each | Before | After |
+|---|---|---|
+| Busiest router in a whole second, before the undos | 1,982 | 1,296 |
+| Seconds in which some router had over 1,000 | 33 | 16 |
+| `max_probes_per_router` | 2,277 | **3,726** |
+
+The worst second came as the peering was undone. Most of it was the verifying checks of small events, probably new ones whose forecasts were still empty. Those now count as one router's until eight have been answered, which has not been run at full size and has no test of its own.
+**The aim of 1,000 is not met.** An event's first two seconds give about 1,200, of which half are triage's traces.
+
 ## Not chosen: holding back what would end at a refusing router
 
 In `TestAnEventsFirstSecondsKeepToTheHopCap` a router that all paths cross loses its route, under a cap of 20. We tried dropping each order that would pass a router which had lately refused a trace, unless the ledger had room.
