@@ -28,6 +28,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Hints from the routers](router-feeds.md)
 - [BGP as a source of the search](bgp-as-a-source.md)
 - [Holding probes to the cap](hop-cap.md)
+- [Aiming the checks that verify](aiming.md)
 - [Discovering routes from nothing](discovery.md). Partly replaced by [measuring every hop](bugs/k025-discovery-carries-hops.md).
 - [Discovering a path for a few probes](sketches.md)
 - [Figures of earlier builds](earlier-figures.md)

@@ -9,9 +9,7 @@ const (
 
 // issues has a row for each known issue of the manual, by the name that it has there.
 var issues = map[string]show{
-	"leftovers-unreported":      goTest("internal/plan", "TestAFewPathsThatStayOnALargeReroutesDetourAreInAnOpenEvent"),
 	"discovered-on-detour":      goTest("internal/plan", "TestAnEventHasThePathsThatAreFirstDiscoveredOnItsDetour"),
-	"undone-while-converging":   goTest("internal/plan", "TestALoopWhileRoutersConvergeIsNotCalledMended"),
 	"refusal-a-hop-early":       goTest("internal/prober", "TestARememberedRefusalIsNotPutAHopEarly"),
 	"founder-rolled-back":       founderRolledBack,
 	"clock-wrong-after-a-stop":  goTest("internal/server/clock", "TestAClusterStartsAtTheRightTimeThoughItsServersOrItsOnlyCallerAreWrong"),
