@@ -3,6 +3,7 @@ package foreign
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -129,8 +130,10 @@ func (j *Judge) expects(r asn.Route, c Customer) bool {
 	ours := func(as route.ASN) bool { return as == 0 || as == asn.Unread || slices.Contains(j.Own, as) }
 	theirs := func(as route.ASN) bool { return as == c.Origin || slices.Contains(said.Origins, as) }
 	switch origin, upstream := r.Ends.Origin, r.Ends.Upstream; {
-	case origin != c.Origin: // the customer may have customers
-		return ours(origin) || theirs(origin) || theirs(upstream) || j.known(r, c)
+	case origin == asn.Unread && upstream != 0 && !theirs(upstream): // a path that was read has it in place of a number of four bytes
+		return slices.Max(slices.Concat(j.Own, said.Origins, []route.ASN{c.Origin})) > math.MaxUint16
+	case origin != c.Origin: // the customer may have customers, but every neighbour is behind us
+		return ours(origin) || theirs(origin) || theirs(upstream) && !ours(upstream) || j.known(r, c)
 	case ours(upstream) || theirs(upstream):
 		return true
 	case said.Upstreams != nil:

@@ -36,7 +36,7 @@ var transit = asn.Feed{Router: netip.MustParseAddr("192.0.2.1"), Peer: netip.Mus
 func newEdge(t *testing.T, cfg alert.Config) *edge {
 	cfg.Receivers = append(cfg.Receivers, alert.Receiver{Name: "pager", Webhook: "x"})
 	b, origins := &edge{scene: newScene(t), cfg: cfg}, &asn.Table{}
-	for prefix, origin := range map[string]route.ASN{"10.0.0.0/8": 7, "10.9.0.0/16": 70, "198.19.0.0/24": 8, "198.19.1.0/24": 9} {
+	for prefix, origin := range map[string]route.ASN{"10.0.0.0/8": 7, "10.9.0.0/16": 70, "198.19.0.0/24": 8, "198.19.1.0/24": 9, "198.19.2.0/24": 1, "198.19.3.0/24": 70000} {
 		origins.Add(netip.MustParsePrefix(prefix), origin)
 	}
 	b.catalog.Do(&catalog.Entry{Origins: origins})
@@ -161,6 +161,9 @@ func TestWhichRoutesAreForeign(t *testing.T) {
 		"the customer's customer":         {"10.1.0.0/16 7 71", nil, ""},
 		"our black holes":                 {"10.1.0.1/32 0 0, 10.1.0.2/32 0 1", nil, ""},
 		"an unread path":                  {"10.1.0.0/16 0 23456", nil, ""},
+		"a stand-in for a long number":    {"198.19.3.0/25 5 23456", nil, ""},
+		"a stand-in for no expected one":  {"10.1.0.0/16 5 23456", nil, "opened"},
+		"our neighbour, in our own space": {"198.19.2.0/25 1 666", nil, "opened"},
 		"one that the origins have":       {"10.9.0.0/16 5 70", nil, ""},
 		"no customer's":                   {"198.19.1.0/25 5 666", nil, ""},
 		"a less specific":                 {"198.19.0.0/23 5 666", nil, ""},
@@ -175,6 +178,11 @@ func TestWhichRoutesAreForeign(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newEdge(t, alert.Config{Expected: c.expected})
+			if _, err := b.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{Add: []*api.Destination{
+				{Address: "198.19.2.0/24", Labels: map[string]string{"customer": "shop"}}, {Address: "198.19.3.0/24", Labels: map[string]string{"customer": "wide"}},
+			}}); err != nil {
+				t.Fatal(err)
+			}
 			for text := range strings.SplitSeq(c.routes, ",") {
 				var prefix string
 				var upstream, origin route.ASN
