@@ -92,6 +92,20 @@ The reads that "hang for minutes" are the Go client's, which asks again for thre
 
 **Not built.** Leases would spare the quorum, but a machine that [stands still](standing-still.md) could then serve an older route after a newer one. Counts from the pushed totals would lack what was just acknowledged.
 
+## With faults, on starved cores
+
+`faults.yaml` ran on four cores that other work kept full, and unevenly so. No run broke a promise. **Each had one `late_closings`, the old code's too,** of the repair that comes 2 s before all servers are killed.
+
+| | Reads refused | Their p99 | `longest_pause_s` | Rounds reached, of 5 |
+|---|---|---|---|---|
+| Before | 21% | 7.9 s | 29 | 5 |
+| After | 13% | 4.5 s | 32 | **3** |
+| After, on a later planner and without the last four changes | 16% | 6.1 s | 33 | **4** |
+
+The old code closed that round 5 s before the link failed again, and the new did not, which cost it the next. So we suspected a slower start, and killed all servers in a short run.
+One after the other, the new was ready in 9 to 12 s and the old in 7 to 8, on a machine that had grown quieter. Side by side on the same cores, twice, the new took 8 to 10 s and the old 19 to 28, and it refused 7 to 8% of reads against 20 to 23%.
+That clears the start. Why a repair that falls in a stop of all servers is closed late was not looked into.
+
 ## What grows with the cluster
 
 [`many.sh`](cost-of-a-probe/many.sh) gives each server 40 shards, 13 small vantage points and 150 reads a second. One run each.
@@ -126,4 +140,4 @@ The meter of delay and loss takes 0.04 on average, and was left.
 Memory with age was not looked into. Twenty seconds into the event a server had 5.0 GB live: routes 1.9, stamps 1.1, the index of hops 0.5 and the numbering of addresses 0.3.
 A prober takes 0.025 cores, 6% less than before. Many in one process were not built.
 
-**A fault that the long request brought.** It leaves an idle connection beside it. When a firewall forgot them all, a prober waited 6 s for each, and up to 24 s in all. It now drops them at the first silence.
+**A fault that the long request brought.** It leaves an idle connection beside it. When a firewall forgot them all, a prober waited 6 s for each, and up to 24 s in all. It now drops them at the first silence, and waits 6 s.
