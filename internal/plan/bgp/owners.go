@@ -144,13 +144,13 @@ func (r *root) keyOf(suitors []*suitor) *scene.Footprint {
 }
 
 // mainTaker returns the event that has taken most of a root's traces, or else one that is only a corner of it.
-// One that is known by another border, or by a lost link, has merely moved the same paths elsewhere.
+// One that is known by another border, or by a lost link, has merely moved the same paths elsewhere. A far larger one may have taken them by mistake.
 func (p *Listener) mainTaker(r *root) *scene.Footprint {
 	for _, t := range r.of.takers {
 		if t.n < leastTaken || slices.ContainsFunc(mainKeys(t.e), func(m cause.Mark) bool { return m.IsBorder() || !m.Joined }) {
 			continue
 		}
-		if 2*t.n > r.of.traced && t.e.BetweenASes() || r.of.overdue() && p.isCorner(t.e, r) {
+		if 2*t.n > r.of.traced && t.e.BetweenASes() && 4*r.of.words >= t.e.Reported() || r.of.overdue() && p.isCorner(t.e, r) {
 			return t.e
 		}
 	}
