@@ -102,17 +102,22 @@ func (p *Listener) contest(now route.Time, while time.Duration) {
 				continue
 			}
 			n := &namings[a.Vantage().Index]
-			inferred, contested := roaring.New(), roaring.New()
+			inferred, emptied, contested := roaring.New(), roaring.New(), roaring.New()
 			for _, t := range a.Estimates() {
 				if told || len(n.by) > 0 && !t.Site.Empty() {
 					inferred.Or(&t.Moved)
+				}
+				if told && t.Site.Cell.Wide() && t.Site.Empty() {
+					emptied.Or(&t.Moved)
 				}
 			}
 			inferred.AndNot(a.Shown())
 			// An event that BGP does not show may have moved any path too. But another's move explains why it has left a hop that is still in use.
 			others := roaring.And(&n.owned, inferred)
 			if told {
-				others = roaring.AndNot(&n.believed, a.Shown())
+				// Updates that are no event's yet may be of its own link all the same, such as those of the other address family.
+				others = roaring.Or(roaring.AndNot(&n.believed, emptied), &n.owned)
+				others.AndNot(a.Shown())
 			}
 			if own := n.by[e]; own != nil {
 				others.AndNot(own)
