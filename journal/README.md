@@ -21,6 +21,8 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [One queue, and one sample for each origin](one-sample-each.md)
 - [What one vantage point learns, all use](pooled-classes.md)
 - [The paths at no site](candidates.md)
+- [What the search costs](search-cost.md)
+- [Sites that take another event's paths](others-paths.md)
 - [The audit](audit.md)
 - [Locating an event](locating.md)
 - [Whether a fault is at a place](places.md)

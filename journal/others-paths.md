@@ -28,13 +28,18 @@ One run each, of seed 66002. Cells give recall and precision at 120 s, and are b
 |---|---|---|---|---|---|
 | Before | **1.000, 1.000** | 0.987, 0.991 | 0.996, 0.984 | 0.997, 0.969 | 1.000, 0.988 |
 | A cheaper search, and the second change | **1.000, 1.000** | 0.988, 1.000 | 0.996, 0.989 | 0.998, 0.986 | **1.000, 1.000** |
+| Triage's changes, and all three | 1.000, 0.986 | **0.993, 1.000** | 0.954, 0.986 | 0.990, 0.957 | **1.000, 0.996** |
 
-At full size `false_changed` rose from 3 to 11, and `false_stays` fell from 17 to 6. All 14 of the former lead to one origin that a background change had moved, and their cause is not known.
+**The last row is no better than the one before.** The shift's precision now held through the link's repair. But the link was given some of the shift's sites, which cost both, and the peering some narrow sites of others.
+
+`false_changed` was 3, 11 and 2 in those rows, and `false_stays` 17, 6 and 0. The first 14 of the former lead to one origin that a background change had moved, and their cause is not known.
+The one of the last two that was read was taken for its likeness, after a burst at its changed hop.
 
 The first change has a story that fails without it. The second and third have none, and the third was not measured alone.
 
 ## What is left
 
 - **Narrow sites that the wrong event has.** Their paths are then proved by its checks, and stay in it. That is most of what the link and the shift still report wrongly.
+- **Narrow events on real servers.** On seed 66001 a shift at two vantage points proved 15 paths a second at each, while 15 probes a second met a router's ration, and ended at 0.84. On 62001 a peering at one had 1.5% of its paths after 45 s, and ended at 0.69. Neither was traced to a cause.
 - **Paths that two events move between them.** The de-peering lacks 838 whose stored routes never crossed its border, and would have since the peering.
 - **A path that was traced for a later event before the earlier one's site was found** is at no site. It cost a shift 1.1% in a small network.

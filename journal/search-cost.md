@@ -29,9 +29,15 @@ CPU seconds of `eval`, one run each, on a machine that was several times overloa
 | Listing by position | 59 | 99 | 443 | | | |
 | And smaller draws, quiet sites, and asking the account | 43 | 52 | 390 | | | |
 | And ranks that draw their own, hits taken back, and one route for each class | | | 405 | 654 | 116 | 3,488 |
+| And remembered witnesses, a few of a stray's origin at a time, and triage's changes to claims | | | 339 | 661 | 211 | 3,983 |
 
 From the fourth row on, new routes are cheaper too, which saved about 200 s at full size. The later rows have other changes to the planner as well, and their parts were not measured alone.
-Shelving far ranks, the slower pace for origins and the longer picks came after the last row.
+Shelving far ranks, the slower pace for origins and the longer picks came after the last row, and `eval` has not run them at full size.
+**The last run at full size cost more than the one before.** Its machine was busier still, and its link had sites of the shift. So remembered witnesses have shown no gain there.
+
+On real servers seed 66002 had reached one event of five. With the fifth row's changes to the search, cheaper new routes and a fairer loop, it reached all five, the last after 120 s.
+On six small drawn seeds, 54003 to 54023, 29 of 46 events were reached with the third row and with everything, for 442 CPU seconds against 362.
+`false_verified` was 1 in both, `late_closings` 1 against 0, and `false_unseen` **0 against 1**.
 
 ## Wrong guesses
 
