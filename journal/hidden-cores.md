@@ -83,6 +83,7 @@ The scorer needs a truth for hidden moves before the feeds can have the topology
 ## Wrong guesses
 
 - `show isis database detail` seemed enough. It names LSPs by hostnames cut to 14 bytes, and neighbours by system ID, so it needs `show isis hostname` too.
+- A router's event first stayed open while any of its links was gone. One dead port after a reboot then hid every later failure there. Now it closes when the router is back, and the links that are still gone are judged afresh.
 - The topology and its time were logged in one entry, by a guard. A server replaces the guard of every entry, so loads were acknowledged and stored nothing. Only the tests on whole servers saw that.
 
 ## What is left

@@ -68,13 +68,13 @@ func sharesLink(a, b *event.Event) bool {
 	return slices.ContainsFunc(a.Loss.Links, func(name string) bool { return slices.Contains(b.Loss.Links, name) })
 }
 
-// statusOf keeps an event open while any of its links is gone. It settles if the topology has ceased to know them.
+// statusOf keeps an event open while the links that left as it began are gone. It settles if the topology has ceased to know them.
 func (d *Docket) statusOf(e *event.Event, now route.Time) event.Status {
 	its := func(l Link) bool { return slices.Contains(e.Loss.Links, l.name()) }
 	switch {
 	case d.Map == nil || now.Sub(e.Began) >= event.HomeKeptFor:
 		return event.Settled
-	case slices.ContainsFunc(d.Map.Gone, func(gone Departure) bool { return its(gone.Link) }):
+	case slices.ContainsFunc(d.Map.Gone, func(gone Departure) bool { return its(gone.Link) && gone.At.Sub(e.Began) < together }):
 		return event.Open
 	case slices.ContainsFunc(d.Map.Links, its):
 		return event.Undone

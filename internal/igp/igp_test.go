@@ -234,8 +234,19 @@ func TestARoutersLinksAreOneEvent(t *testing.T) {
 	c.after(2 * time.Second)
 	c.becomes(topology(rest, "p"))
 	same(t, "while it is dead", c.after(time.Minute), "[1.1 open router 107]")
+	c.becomes(topology("ap pz " + rest))
+	same(t, "once it is back but for one link", c.after(time.Minute), "[1.1 undone router 107 2.1 open link 7]")
 	c.becomes(topology("ap " + rest))
-	same(t, "while some links are back", c.after(time.Minute), "[1.1 open router 107]")
+	same(t, "when another fails again", c.after(time.Minute), "[1.1 undone router 107 2.1 open link 7 3.1 open link 100]")
+}
+
+func TestOneLinksRepairLeavesAnothersEventAlone(t *testing.T) {
+	const rest = "pz aq=20 bq=20 qz"
+	c := newCourt("ap bp "+rest, Steps{step("a", "z"): 100, step("b", "z"): 7})
+	c.becomes(topology(rest))
+	c.after(time.Minute)
+	c.becomes(topology("ap " + rest))
+	same(t, "the events", c.after(time.Minute), "[1.1 undone link 100 2.1 open link 7]")
 }
 
 func TestALossThatTracesShowIsLeftToProbesAndExplainsTheirEvent(t *testing.T) {

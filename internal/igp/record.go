@@ -1,6 +1,7 @@
 package igp
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -44,13 +45,21 @@ func (r Record) With(t Topology, by Witness, after, now route.Time) (Record, err
 		return r, fmt.Errorf("it has %d links in place of %d, and so is taken to be partial", len(t.Links), len(r.Links))
 	}
 	next := Record{Topology: t}
+	var back []Departure
 	for _, d := range r.Gone {
 		if i := slices.IndexFunc(gained, d.Link.mayBe); i >= 0 {
-			gained = slices.Delete(gained, i, i+1)
+			gained, back = slices.Delete(gained, i, i+1), append(back, d)
 		} else if now.Sub(d.At) < event.HomeKeptFor && (t.has(d.Link.A.Router) || t.has(d.Link.B.Router)) {
 			next.Gone = append(next.Gone, d)
 		}
 	}
+	// A router or port that is back is no longer why its other links are gone. Those are faults of their own from now on.
+	for i, d := range next.Gone {
+		if slices.ContainsFunc(back, func(b Departure) bool { return r.oneFault(b, d) }) {
+			next.Gone[i].After, next.Gone[i].At = after, now
+		}
+	}
+	slices.SortStableFunc(next.Gone, func(a, b Departure) int { return cmp.Compare(a.At, b.At) })
 	// A router that is missing has died only if all its neighbours are there to disown it. Otherwise its area may be missing.
 	unaccounted := map[string]bool{}
 	for _, l := range lost {
@@ -66,6 +75,15 @@ func (r Record) With(t Topology, by Witness, after, now route.Time) (Record, err
 	}
 	next.Gone = next.Gone[max(len(next.Gone)-mostGone, 0):]
 	return next, nil
+}
+
+// oneFault reports whether two links left together, from one port or from a router that has no other.
+func (r Record) oneFault(a, b Departure) bool {
+	return a.At.Sub(b.At).Abs() < together && slices.ContainsFunc([]End{a.Link.A, a.Link.B}, func(end End) bool {
+		at := func(l Link) bool { return l.A.Router == end.Router || l.B.Router == end.Router }
+		onePort := end.Addr.Answers() && (end.Addr == b.Link.A.Addr || end.Addr == b.Link.B.Addr)
+		return at(b.Link) && (onePort || !slices.ContainsFunc(r.Links, at))
+	})
 }
 
 // mayBe reports whether two links may be one. IS-IS gives addresses only while it has traffic engineering on.
