@@ -32,6 +32,7 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | How long a prober had been [quiet](bugs/gap-began-at-last-call.md) | `Quiet` in `Heard` and in `Stops` | A gap begins at the last call |
 | A cause that traces do not show | `Place` in a catalog's entry, and `Event.Placings` | The pool's guess stands |
 | The [IGP's topology](hidden-cores.md) and its events | The settings under `igp/`, `Event.Loss`, `EventUpdate.Unseen`, and a second bit beside a ledger's `background` | A topology is refused |
+| A result with no reply [proves no claim](bugs/trace-without-the-move-as-proof.md#silence) | Nothing | It may make a path `changed` |
 | [A split](roots.md) | `Lead.Parted` and `Site.From` in an event, and `Move.From` in a shard's decisions | Events merge, and are never split |
 | Raft's packets [in HTTP/1](cost-of-a-probe.md), with a pulse | Nothing | They go in HTTP/2, since a server of 0.4.0 sends no pulse |
 | [Foreign routes](foreign-routes.md) | `Foreign` in an alert, the settings `bgp/upstreams` and `bgp/targets`, and wants by `target.Alert` | No server is asked for its routes, and none alerts |

@@ -20,3 +20,8 @@ That let through an earlier event's detour, the old route itself when it came ba
 **Tests.** The three in `internal/store/shard/noproof_test.go`.
 
 **Cost.** None was [measured](../claims-and-evidence.md).
+
+## Silence
+
+Drawn seed 54019 showed a path as `changed` that no probe had drawn a reply on. The planner holds such a proof back, but a change that is given to an event makes the shard claim the path by itself.
+Any later result had it look for a proof, and a hop that the first trace had only carried over passed for a reply. Now only a result with a reply does. The test is `TestTracesThatDrewNoReplyAreNoProof`.

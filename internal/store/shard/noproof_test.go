@@ -44,3 +44,16 @@ func TestAnEarlierEventsDetourThatStillCrossesASiteIsNoProof(t *testing.T) {
 	f.trace("A F C x", 110)
 	f.want(held.State(f.dest("x")), "changed")
 }
+
+// The first trace only carried the hop before the silence over.
+func TestTracesThatDrewNoReplyAreNoProof(t *testing.T) {
+	f := newFixture(t)
+	f.load("vp", "A B C x")
+	f.open(1, 100, "B", f.moves(ledger.InferredChanged, "x"))
+	c := f.traceOf("x", route.Trace{Route: routetest.Ending("A", route.Dark), Details: []route.Detail{{Carried: true}}, At: second(101)}).Change
+	f.decide(Decisions{Fates: []Fate{{c.Key, InEvent, 1}}})
+	f.traceOf("x", route.Trace{Route: route.Route{Stop: route.Dark}, At: second(111)})
+	f.want(f.Event(1).Account(f.VP("vp")).State(f.dest("x")), "inferred_changed")
+	f.traceOf("x", route.Trace{Route: routetest.Ending("A", route.Dark), At: second(121)})
+	f.want(f.Event(1).Account(f.VP("vp")).State(f.dest("x")), "changed")
+}

@@ -94,10 +94,24 @@ func wellFormed(t route.Trace) bool {
 		(len(t.Details) == 0 || len(t.Details) == len(hops))
 }
 
+// drewReply reports whether any of a result's own probes was answered.
+func drewReply(result probe.Result) bool {
+	if result.Trace == nil {
+		return result.Hop.Answers()
+	}
+	for i, hop := range result.Trace.Route.Hops {
+		if hop.Answers() && (i >= len(result.Trace.Details) || !result.Trace.Details[i].Carried) {
+			return true
+		}
+	}
+	return false
+}
+
 func (a *applier) store(vp *VantagePoint, d routeset.Dest, result probe.Result) Finding {
 	f := Finding{VP: vp, Dest: d, Result: result}
 	a.freezePath(vp, d)
-	if result.Trace != nil || vp.suspicions.has(d) { // a report leaves a suspicion, so most checks need not look
+	// A report leaves a suspicion, so most checks need not look.
+	if (result.Trace != nil || vp.suspicions.has(d)) && (drewReply(result) || !a.Follows(roster.ThirdVersion)) {
 		defer a.retryClaims(vp, d)
 	}
 	vp.replies.forget(result.At, a.now)
