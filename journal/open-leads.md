@@ -11,6 +11,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - A prober that stops sending, and falls silent just before it would say so, keeps current routes for up to 10 s.
 
 **Events**
+- `TestOneLinksFailureIsOneEventOnASmallBudget` depends on its random stream. With another, it had a second event, and a like run showed one of 142 paths at other hops, which began 13 s after the link's. That was not traced.
 - In `core-link.yaml` at full size, with 50,000 listed paths, the share of new routes that are right fell from 0.98 at 90 s to 0.17 at 180 s. It is not known whether the list matters. At a tenth of the size, with a like list, the share only rose, but from 0.10 to 0.24.
 - Drawn seeds 64019 and 64023 had one `wrong_current` each at `bbbcbcd2`, and some stale imports near an event now show as `changed`, which the scorer does not count.
 - On Linux routers, an undo left 10,844 paths suspected at a vantage point that its event had never moved, and 0.4% were current a minute later. Their routes had been discovered just before the event, which is probably why.
