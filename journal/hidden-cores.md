@@ -49,7 +49,7 @@ A link counts while both its routers list it. These do not make one leave:
 | A dump with a garbled line | It is refused. At first an unknown line was passed over, and one mark of a pager made a false event of 660 paths. A line that is wholly lost from an IS-IS dump still cannot be noticed |
 | A dump that lacks an area | A missing router counts as dead only if all its neighbours are there |
 | A session that ends | It withdraws nothing |
-| A session's first table | A speaker that has just started may send its End-of-RIB early. So a link that fails while no session is up gets no event |
+| A session's first table, or the next after one was refused | A speaker may still be filling it, so a link must stay away for 30 s. Ignoring such tables missed a failure during a restart, and believing the second paged for a reflector's refill |
 | A reflector that loses its own source | Under half the links are refused, unless all that went were one router's |
 | A new designated router | A LAN is stored as a link for each pair of its routers |
 | Traffic engineering is switched on or off, and addresses come or go | Only a fall in the number of links between two routers counts |
@@ -84,6 +84,7 @@ The scorer needs a truth for hidden moves before the feeds can have the topology
 
 - `show isis database detail` seemed enough. It names LSPs by hostnames cut to 14 bytes, and neighbours by system ID, so it needs `show isis hostname` too.
 - A router's event first stayed open while any of its links was gone. One dead port after a reboot then hid every later failure there. Now it closes when the router is back, and the links that are still gone are judged afresh.
+- A black hole was first placed by the present topology. Once OSPF had dropped the dead link, that blamed the sound detour. It now goes by the links of the event's time.
 - The topology and its time were logged in one entry, by a guard. A server replaces the guard of every entry, so loads were acknowledged and stored nothing. Only the tests on whole servers saw that.
 
 ## What is left
@@ -91,6 +92,8 @@ The scorer needs a truth for hidden moves before the feeds can have the topology
 - A change of metric moves hidden paths, and `impact` follows it, but it opens no event.
 - Traffic-engineered tunnels, and OSPF's preference for a way inside one area, are not modelled. Only a visible hop can contradict the inference.
 - A router whose links leave over 4 s apart is several events.
+- If a link drops everything for a while before the IGP notices, its own event lacks the paths that are stored as dark, and calls some others unreachable: 538 of 660 were listed, and 88 called so, in one run. The outage's event has them all. There is no test of this yet.
+- An event stays open while its topology is stale, though the link may be back, and does not say so.
 - A fault that shows on some paths and not on others is two events with one cause.
 - At the limits, drawing the map and finding 10,000 ways from 500 routers takes 2 s, once for each topology and server. Nothing was run with 100 million paths.
 - If a lost link makes paths leave the network by another router, they are in the topology's event and in one that probes find.

@@ -13,6 +13,8 @@ import (
 const (
 	// together is for how long after a link has left others count as leaving with it. A loss is not judged sooner.
 	together = 4 * time.Second
+	// doubtedFor is several rounds of a reflector's updates, or the time in which a router's adjacencies come up.
+	doubtedFor = 30 * time.Second
 	// newsFor is for how long it can still open an event, as when the catalog has had no leader.
 	newsFor = 10 * time.Minute
 	// noticedWithin is a dead interval or a hold time: for so long a link can be dead before it leaves.
@@ -38,17 +40,27 @@ func (m *Map) Losses(now route.Time) (losses []*Loss) {
 		for end < len(m.Gone) && m.Gone[end].At.Sub(at) < together {
 			end++
 		}
-		if age := now.Sub(at); age >= together && age < newsFor {
+		doubted := slices.ContainsFunc(m.Gone[first:end], func(d Departure) bool { return d.Doubted })
+		if age := now.Sub(at); age >= together && (!doubted || age >= doubtedFor) && age < newsFor {
 			losses = append(losses, m.group(first, end)...)
 		}
 	}
 	return losses
 }
 
+// AsOf returns the map with the links that have left since a time.
+func (m *Map) AsOf(t route.Time) *Map {
+	if len(m.Gone) == 0 || m.Gone[len(m.Gone)-1].At < t {
+		return m
+	}
+	then := *m
+	then.since, then.memo = t, &memo{}
+	return &then
+}
+
 // group sorts some of Gone by their faults.
 func (m *Map) group(first, end int) (losses []*Loss) {
-	before := *m
-	before.since, before.memo = m.Gone[first].At, &memo{}
+	before := m.AsOf(m.Gone[first].At)
 	atRouter, atPort := map[int]int{}, map[route.Addr]int{}
 	lo, hi := 2*(len(m.Links)+first), 2*(len(m.Links)+end)
 	for _, a := range m.arcs[lo:hi] {
@@ -68,7 +80,7 @@ func (m *Map) group(first, end int) (losses []*Loss) {
 		cause.Sure = true
 		at := slices.IndexFunc(losses, func(l *Loss) bool { return l.Cause.Equal(cause) })
 		if at < 0 {
-			at, losses = len(losses), append(losses, &Loss{After: m.Gone[first].After, At: before.since, Cause: cause, spot: Spot{}, before: &before, after: m})
+			at, losses = len(losses), append(losses, &Loss{After: m.Gone[first].After, At: before.since, Cause: cause, spot: Spot{}, before: before, after: m})
 		}
 		l := losses[at]
 		l.Links, l.spot[i], l.spot[i+1] = append(l.Links, m.link(i).name()), true, true

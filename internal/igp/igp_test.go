@@ -140,7 +140,7 @@ func TestALinkHasLeftOnlyIfThatCannotBeTheFeedsDoing(t *testing.T) {
 		wants string
 	}{
 		{"a link", topology("ab bc cd de ec bf fa"), Dump, "[ac]"},
-		{"a session's first table", topology("ab bc cd de ec bf fa"), FirstTable, "[]"},
+		{"the first after a stale one", topology("ab bc cd de ec bf fa"), Belated, "[]"},
 		{"a router", topology("ab bc ca cd de ec"), Dump, "[af bf]"},
 		{"an area", topology("ab bc ca bf fa"), Dump, "[]"},
 		{"two routers that a speaker withdraws", topology("ab bc ca bf fa"), Withdrawals, "[cd ce]"},
@@ -227,6 +227,23 @@ func TestALinksEventLastsUntilItIsBack(t *testing.T) {
 	same(t, "after a day", c.after(time.Minute), "[1.2 settled link 100]")
 }
 
+func TestWhatAFirstTableLacksIsAnEventOnlyIfThatLasts(t *testing.T) {
+	const rest = "pz aq=20 qz"
+	c := newCourt("ap "+rest, Steps{step("a", "z"): 100})
+	c.Record = must(c.With(topology(rest), FirstTable, c.now, c.now))
+	c.after(25 * time.Second)
+	c.becomes(topology("ap " + rest))
+	same(t, "after a slow start", c.after(time.Minute), "[]")
+	c.Record = must(c.With(topology(rest), FirstTable, c.now, c.now))
+	same(t, "after a failure between two sessions", c.after(time.Minute), "[1.1 open link 100]")
+}
+
+func TestAHoleIsPlacedByTheWaysOfItsTime(t *testing.T) {
+	all := Steps{step("a", "z"): 100}
+	m := NewMap(must(Record{Topology: topology("ap pz aq=20 qz")}.With(topology("ap aq=20 qz"), Dump, start, start)), ports.Inventory{})
+	same(t, "its router", m.NameOf(m.AsOf(start-1).Holes(all, 100, all)[0].Cause.Ends[0]), "p")
+}
+
 func TestARoutersLinksAreOneEvent(t *testing.T) {
 	const rest = "aq=20 bq=20 qz"
 	c := newCourt("ap bp pz "+rest, Steps{step("a", "z"): 100, step("b", "z"): 7})
@@ -234,6 +251,8 @@ func TestARoutersLinksAreOneEvent(t *testing.T) {
 	c.after(2 * time.Second)
 	c.becomes(topology(rest, "p"))
 	same(t, "while it is dead", c.after(time.Minute), "[1.1 open router 107]")
+	c.becomes(topology("ap " + rest))
+	c.after(10 * time.Second)
 	c.becomes(topology("ap pz " + rest))
 	same(t, "once it is back but for one link", c.after(time.Minute), "[1.1 undone router 107 2.1 open link 7]")
 	c.becomes(topology("ap " + rest))

@@ -24,14 +24,18 @@ type Departure struct {
 	_         struct{} `cbor:",toarray"`
 	Link      Link
 	After, At route.Time
+	// Doubted says that it may only be late, as after a restart. It must then stay away for doubtedFor.
+	Doubted bool
 }
 
 // Witness is what a new topology's lack of a link is worth.
 type Witness uint8
 
 const (
-	// FirstTable is one that a speaker may have sent before it had learnt all. What it lacks is forgotten, and has not left.
-	FirstTable Witness = iota
+	// Belated topologies come after the last went stale. What they lack is forgotten, since nobody knows when it left.
+	Belated Witness = iota
+	// FirstTable is one that a speaker may have sent before it had learnt all.
+	FirstTable
 	// Dump is a whole database, which may be of fewer areas than the last.
 	Dump
 	// Withdrawals come from a speaker that has had the link, and says that it is gone.
@@ -56,7 +60,7 @@ func (r Record) With(t Topology, by Witness, after, now route.Time) (Record, err
 	// A router or port that is back is no longer why its other links are gone. Those are faults of their own from now on.
 	for i, d := range next.Gone {
 		if slices.ContainsFunc(back, func(b Departure) bool { return r.oneFault(b, d) }) {
-			next.Gone[i].After, next.Gone[i].At = after, now
+			next.Gone[i] = Departure{Link: d.Link, After: after, At: now, Doubted: true}
 		}
 	}
 	slices.SortStableFunc(next.Gone, func(a, b Departure) int { return cmp.Compare(a.At, b.At) })
@@ -69,8 +73,8 @@ func (r Record) With(t Topology, by Witness, after, now route.Time) (Record, err
 	}
 	for _, l := range lost {
 		disowned := t.has(l.A.Router) || t.has(l.B.Router)
-		if by == Withdrawals && disowned || by == Dump && !unaccounted[l.A.Router] && !unaccounted[l.B.Router] {
-			next.Gone = append(next.Gone, Departure{Link: l, After: after, At: now})
+		if by == Withdrawals && disowned || by != Belated && !unaccounted[l.A.Router] && !unaccounted[l.B.Router] {
+			next.Gone = append(next.Gone, Departure{Link: l, After: after, At: now, Doubted: by == FirstTable})
 		}
 	}
 	next.Gone = next.Gone[max(len(next.Gone)-mostGone, 0):]

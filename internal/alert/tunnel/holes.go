@@ -42,7 +42,7 @@ func (p *Placer) placeHole(ctx context.Context, e *event.Event, m *igp.Map) (non
 		return none, err
 	}
 	wrong := unshared(inv, e.Cause, cuts)
-	holes, err := p.holesOf(ctx, m, cuts)
+	holes, err := p.holesOf(ctx, m, e.Began, cuts)
 	switch {
 	case err != nil:
 		return none, err
@@ -55,7 +55,7 @@ func (p *Placer) placeHole(ctx context.Context, e *event.Event, m *igp.Map) (non
 	return none, nil
 }
 
-func (p *Placer) holesOf(ctx context.Context, m *igp.Map, cuts []cut) ([]igp.Hole, error) {
+func (p *Placer) holesOf(ctx context.Context, m *igp.Map, began route.Time, cuts []cut) ([]igp.Hole, error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -64,7 +64,8 @@ func (p *Placer) holesOf(ctx context.Context, m *igp.Map, cuts []cut) ([]igp.Hol
 		cutSteps[c.step]++
 	}
 	all, err := p.Steps(ctx, m)
-	return m.Holes(cutSteps, len(cuts)-len(cuts)/strayOneIn, all), err
+	// The IGP may have noticed the fault since, and its new ways are the sound ones.
+	return m.AsOf(began).Holes(cutSteps, len(cuts)-len(cuts)/strayOneIn, all), err
 }
 
 // placingAt names the likeliest hole. The other suspects are the rest, and the visible routers there that the paths share.

@@ -87,7 +87,7 @@ func follow(old []byte, last inventory.Heard, t igp.Topology, by igp.Witness, so
 	}
 	next, err := r.With(t, by, last.At, now)
 	if last.Stale(now) {
-		if next, err = r.With(t, igp.FirstTable, last.At, now); err != nil {
+		if next, err = r.With(t, igp.Belated, last.At, now); err != nil {
 			next, err = igp.Record{Topology: t}, nil
 		}
 	}

@@ -47,7 +47,11 @@ func (p *Placer) Step(ctx context.Context) error {
 	}
 	var open []*event.Event
 	p.Peek(func(c *catalog.State) {
-		open = c.Events().Pick(func(e *event.Event) bool { return e.Status == event.Open && !e.Background && e.Loss == nil })
+		open = c.Events().Pick(func(e *event.Event) bool {
+			// An outage ends as the IGP drops its link, which is before that loss is judged.
+			justOver := e.Status == event.Undone && g.Map != nil && g.Now.Sub(e.Closed) < time.Minute
+			return (e.Status == event.Open || justOver) && !e.Background && e.Loss == nil
+		})
 	})
 	var losses []*igp.Loss
 	if g.InForce() != nil && len(open) > 0 {
@@ -70,6 +74,8 @@ func (p *Placer) place(ctx context.Context, e *event.Event, m *igp.Map, losses [
 	was, next := e.PlacingOf(e.Round), event.Placing{}
 	if i := slices.IndexFunc(losses, func(l *igp.Loss) bool { return l.Explains(e) }); i >= 0 {
 		next.Cause, next.Suspects = losses[i].Cause, losses[i].Suspects()
+	} else if e.Status != event.Open {
+		return nil
 	} else if !was.Cause.Sure {
 		next, err = p.placeHole(ctx, e, m)
 	}

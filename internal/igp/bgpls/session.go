@@ -206,7 +206,7 @@ func (s *session) offer(ctx context.Context, l Listener) {
 			return
 		}
 		if offered = time.Now(); l.Offer(ctx, topology, witness, wrong) != nil {
-			offered = offered.Add(quietFor - OfferEvery)
+			offered, witness = offered.Add(quietFor-OfferEvery), igp.FirstTable // it may be filling again
 		} else if wrong == nil {
 			witness = igp.Withdrawals
 		}

@@ -126,6 +126,12 @@ func TestATableIsTheFirstUntilOneIsTaken(t *testing.T) {
 		s.hasOffered(t, 2*wholeAfter)
 		refuse(false)
 		s.hasOffered(t, 2*time.Second, whole+", first")
+		s.hasOffered(t, OfferEvery, whole+", first", whole)
+		refuse(true)
+		s.send(s.withdrawals...)
+		s.hasOffered(t, 2*time.Second, whole+", first", whole)
+		refuse(false)
+		s.hasOffered(t, 2*time.Second, whole+", first", whole, withoutLink+", first")
 	})
 }
 
