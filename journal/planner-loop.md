@@ -52,3 +52,10 @@ About a third of what is left is the book's model, which is rebuilt after each n
 ## A wrong guess
 
 We suspected the hop cap, since so few probes went to reach. `eval` has the same cap, and sent many times more. The cap only made it worse, by giving a long pass 0.2 s of allowance.
+
+## Failovers
+
+Probers' calls, Raft's transport and the loop have all changed, so one more question needs an idle machine of 32 cores: does `failover.yaml` still keep every promise, and reach its link?
+
+One run of seed 67200 at `ab21c57d` broke no promise, repeated no probe and gave no wrong answer. The link was reached in 9.8 s, and its undo seen in 6.8.
+It missed the aims for a failover: the longest pause was 3.6 s, and probers waited 11.6 s for orders when the leader was paused. 3% of reads were refused. The simulator once replied 0.9 s late, so strictly it does not count.
