@@ -132,8 +132,10 @@ func (j *Judge) expects(r asn.Route, c Customer) bool {
 	switch origin, upstream := r.Ends.Origin, r.Ends.Upstream; {
 	case origin == asn.Unread && upstream != 0 && !theirs(upstream): // a path that was read has it in place of a number of four bytes
 		return slices.Max(slices.Concat(j.Own, said.Origins, []route.ASN{c.Origin})) > math.MaxUint16
-	case origin != c.Origin: // the customer may have customers, but every neighbour is behind us
-		return ours(origin) || theirs(origin) || theirs(upstream) && !ours(upstream) || j.known(r, c)
+	case origin != c.Origin:
+		// The customer may have customers. So may we, but not every neighbour is one.
+		behind := theirs(upstream) && !ours(upstream) || ours(c.Origin) && ours(upstream) && j.networks[origin]
+		return ours(origin) || theirs(origin) || behind || j.known(r, c)
 	case ours(upstream) || theirs(upstream):
 		return true
 	case said.Upstreams != nil:

@@ -23,6 +23,8 @@ type Watch struct {
 	customers map[netip.Prefix]Customer
 	dests     bart.Lite
 	origins   *asn.Table
+	// networks are the ASes that the operator calls customers.
+	networks map[route.ASN]bool
 }
 
 // Customer is one of them.
@@ -39,7 +41,7 @@ type Customer struct {
 // NewWatch takes the destinations that have the label customer, or one of some origins. Each stands for the prefix that is announced
 // around it, or for its own if that is wider. One with no origin is left out, since nothing says what to expect.
 func NewWatch(cat *catalog.State, customers map[route.ASN]bool) *Watch {
-	w := &Watch{Owners: &asn.Table{}, customers: map[netip.Prefix]Customer{}, origins: cat.Origins()}
+	w := &Watch{Owners: &asn.Table{}, customers: map[netip.Prefix]Customer{}, origins: cat.Origins(), networks: customers}
 	if cat.Wanted() == nil {
 		return w
 	}

@@ -42,7 +42,7 @@ func newEdge(t *testing.T, cfg alert.Config) *edge {
 	b.catalog.Do(&catalog.Entry{Origins: origins})
 	b.failOver()
 	b.connect()
-	_, errNetworks := b.sentry.SetNetworks(t.Context(), &api.SetNetworksRequest{Networks: []*api.Network{{Asn: 1, Relation: api.Relation_RELATION_OWN}}})
+	_, errNetworks := b.sentry.SetNetworks(t.Context(), &api.SetNetworksRequest{Networks: []*api.Network{{Asn: 1, Relation: api.Relation_RELATION_OWN}, {Asn: 50, Relation: api.Relation_RELATION_CUSTOMER}}})
 	if _, err := b.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{Add: []*api.Destination{
 		{Address: "10.0.0.0/8", Labels: map[string]string{"customer": "acme", "tier": "gold"}},
 		{Address: "198.19.0.1", Labels: map[string]string{"customer": "bank"}}, {Address: "198.19.1.0/24"},
@@ -164,6 +164,8 @@ func TestWhichRoutesAreForeign(t *testing.T) {
 		"a stand-in for a long number":    {"198.19.3.0/25 5 23456", nil, ""},
 		"a stand-in for no expected one":  {"10.1.0.0/16 5 23456", nil, "opened"},
 		"our neighbour, in our own space": {"198.19.2.0/25 1 666", nil, "opened"},
+		"our customer, in our own space":  {"198.19.2.0/25 1 50, 198.19.2.128/25 0 50", nil, ""},
+		"our customer, in another's":      {"10.1.0.0/16 1 50", nil, "opened"},
 		"one that the origins have":       {"10.9.0.0/16 5 70", nil, ""},
 		"no customer's":                   {"198.19.1.0/25 5 666", nil, ""},
 		"a less specific":                 {"198.19.0.0/23 5 666", nil, ""},

@@ -99,7 +99,7 @@ func (c *chooser) eachCut(index int, paths *roaring.Bitmap, visit func(cutoff.Pa
 			spells, err := c.spells.of(c.index, s, vp, dests)
 			c.store.Catalog(func(cat *catalog.State) {
 				for i, spell := range spells {
-					if p := c.cutPath(cat, s, vp, dests[i], spell); p.From != 0 && (!p.Faint || p.Event != 0) {
+					if p := c.cutPath(cat, s, vp, dests[i], spell); p.From != 0 && (!p.Faint || p.Event != 0) && !passing(cat, p.Dest) {
 						visit(p)
 					}
 				}
@@ -111,6 +111,11 @@ func (c *chooser) eachCut(index int, paths *roaring.Bitmap, visit func(cutoff.Pa
 		}
 	}
 	return nil
+}
+
+// passing reports whether only a foreign route's alert tracks an address. It may go dark just because that route has ended.
+func passing(cat *catalog.State, dest route.Addr) bool {
+	return cat.Wanted() != nil && cat.Wanted().Wants(dest).Passing()
 }
 
 // cutPath gives a spell the shown events that report it.

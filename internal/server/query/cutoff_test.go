@@ -10,8 +10,11 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/target"
 )
 
 // find has the first vantage point trace a path some time later.
@@ -51,6 +54,21 @@ func TestAPathThatNoEventHasIsCutOffUntilItIsTracedBack(t *testing.T) {
 		w.find(time.Second, 4, via(west, 4), shard.NotSpreading)
 		expect("once it is back", "")
 	})
+}
+
+func TestATargetThatOnlyAHijackerAnsweredIsNoOutage(t *testing.T) {
+	w := newWorld(t)
+	w.follow(w.cat.Do(&catalog.Entry{Wants: true, Guard: catalog.GuardOf(catalog.AlertKey, nil), Listing: &catalog.Listing{Add: []target.Row{target.BareRow(dest(6))}}}).Edit)
+	for range 2 {
+		w.find(10*time.Second, 2, darkOn(2), shard.NotSpreading)
+		w.find(10*time.Second, 6, darkOn(6), shard.NotSpreading)
+	}
+	s := query.New(w.still())
+	for name, paths := range map[string][]cutoff.Path{"now": must(s.CutOff(t.Context(), nil, 1)).Paths, "so far": must(s.Spells(t.Context(), nil, 0, w.now))} {
+		if len(paths) != 1 || paths[0].Dest != dest(2) {
+			t.Errorf("cut off %s: %+v", name, paths)
+		}
+	}
 }
 
 func TestAMixedClusterListsNoPathAsCutOffWithoutAnEvent(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/cutoff"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -60,6 +61,11 @@ func (c *chooser) eachSpell(index int, paths *roaring.Bitmap, q *spellsQuestion,
 		err := c.step(func(s *shard.State) error {
 			vp := s.VPs()[index]
 			return s.Spells(vp, dests, q.Since, func(d routeset.Dest, spells []cutoff.Spell, _ bool) {
+				c.store.Catalog(func(cat *catalog.State) {
+					if passing(cat, s.Table().Addr(d)) {
+						spells = nil
+					}
+				})
 				for _, spell := range spells {
 					if spell.To == 0 && (!vp.Routes.Tracked().Contains(uint32(d)) || s.Excluded().Contains(uint32(d))) {
 						spell.To = spell.Traced
