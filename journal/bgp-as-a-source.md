@@ -54,3 +54,41 @@ What went wrong on the way:
 - **Samples starved.** As a lane they got a thirteenth of what the sites' backlog left: 15 checks in a minute for 5,868 paths.
 - **A trace that shows some other change**, such as a balancer's, confirmed its word. That is the likely cause of two paths in eight runs that were served as `changed` and had never moved. It must now have left the old way and changed a border, and the same seeds then had none.
 - **A roll call may find one origin only.** The event then stayed at 18 of 5,800 paths, since it had taken few of the root's traces.
+- **A link's other address family** has a next hop of its own, so its updates were no event's yet, and a fifth of a failed link's paths were `superseded`. An emptied site now keeps its paths until another event owns them.
+
+## Results
+
+The aim was 95% of events reached, a median under 30 s and no wrong answer. **It is not met.** BGP finds changes of policy, and does nothing for black holes or for most of what happens inside an AS.
+
+`bad-day` at full size in `eval`, cut to 70 s, so no undo is scored. Each cell is `reach95_s` and `reach_s`. Seed 66002 was used for tuning. The run without feeds is whole, and is of `aa9754b6`, before other changes to the planner.
+
+| Run | Link | Depeering | Shift | Peering | Black hole | Wrong answers |
+|---|---|---|---|---|---|---|
+| 66002, no feeds | 20.5; 21 | 9.5; never | never | 34.5; never | 19.5; never | 17 false stays |
+| 66002, `own`, as it stands | 19.5; 19.5 | 11; 47 | 16.5; 18 | 20; never | 21; never | 1 false event |
+| 66002, `own`, with [no trace hinted](bgp-as-a-source/unhinted.patch) | 3.5; 3.5 | 12; 33.5 | 15; never | 20.5; 48.5 | 20; never | 1 false event |
+| 6, `own`, a little earlier | 25; 25 | 17; 17 | never | 14.5; 14.5 | never | 1 false event, 1 false proof |
+
+Three earlier builds reached 3, 3 and 2 events of 66002, with no wrong answer. Its misses are all within 0.02 of the bar: the depeering's ripples, to origins that no vantage point reached by the lost border, are taken by the other events.
+Its false event is some 250 paths of which nearly all are stale imports. Hinted traces were the first guess, and a wrong one. That of seed 6 is the black hole's own inference, to which BGP added no path.
+
+Small drawn seeds 1003, 1007 and so on to 1031, on four shards, with one build:
+
+| Feeds | Reached, of 58 | Median | New peerings, of 4 | Failed links, of 23 | Wrong answers | User time |
+|---|---|---|---|---|---|---|
+| `none` | 41 | 41 s | 0 | 20 | none | 318 s |
+| `home` | 37 | 39 s | 0 | 18 | 1 wrong place | 358 s |
+| `own` | 40 | 30 s | 3 | 19 | 4 false changes, 1 false unseen | 371 s |
+| `own`, with no trace hinted | 37 | 37 s | 4 | 14 | 6, of five kinds | |
+
+An earlier build on twelve such seeds reached 61, 57 and 66 of 86, with 5, 2 and 55 wrong answers, 53 of them revised paths in one split. Of 13 new peerings and shifts it reached 4, 5 and 12.
+The reviews took 1.8% of a full-size `eval`'s processor time, before they were slowed for quiet updates.
+
+`bench` ran with 16 vantage points, real BMP and a server killed as the routers spoke. It reached two of three changes of policy and 98.5% of the third, with no wrong answer.
+
+## What is left
+
+- **A link between ASes that flaps.** Its later rounds open events of their own beside the old one, and with no trace hinted some were missed outright (drawn seeds 1015 and 1023). The cause is not known.
+- **`home` gains nothing**, and may cost a little. A provider's router does not see its customers choose another way, so its silence is no evidence.
+- **The pool is not told of roots.** It still needs a roll call to open an event, which a busy vantage point at a small budget fails, and it merges events that BGP tells apart.
+- **BGP as the evidence is soft state.** The ledger has only `inferred_changed`, and a new leader can say why for three minutes.
