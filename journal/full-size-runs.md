@@ -82,7 +82,13 @@ The later build's `changed_by_lost_way` was 0 in all three, so its `false_change
 
 The host took much processor time from the first run of `d2581d1a`, and some from the later build's first and third.
 
-**The cause is not known.** Each part was judged by `eval`, which waits for a slow planner, and none of the four in the heading had run on real servers.
+**The cause was not known then.** Each part was judged by `eval`, which waits for a slow planner, and none of the four in the heading had run on real servers.
 `eval` reached 4 of 5 on seed 62001 with this build, against 3, but took 81 core-minutes against 51, and had 6 `false_verified`. So one guess is that the planner runs out of time.
 The other is that the cap now holds back triage, which would explain the fewer background events and the late black holes. `24f5da28`, before those four, [did well under failovers](#failovers-with-balancers-read-apart-and-shards-handed-back-later).
 The unaccounted paths may be the scorer's old fault, or changes left pending, which would break the fourth promise. The runs' logs were not kept.
+
+**The cause was found afterwards:** the planner was three times too slow, and [its loop](planner-loop.md) starved decisions.
+
+## With a cheaper planner and its new loop
+
+The question for separate machines: on three fresh seeds, how many events do three servers of 8 cores reach, beside `aa9754b6`, and where does their time go now? Each run takes seven machines.
