@@ -3,7 +3,8 @@
 Faults that independent models saw while testing format 3, and that have neither a fix nor a test in `knownissues`. Delete a line when it gets either.
 
 **Promises**
-- On real servers, `bad-day.yaml` had `unaccounted_paths` on seeds 66001 and 66002, a pause of 22 s, late black holes and few undos seen. [That is a regression](full-size-runs.md#roots-one-queue-the-cap-and-ranked-candidates-together-worse-on-real-servers), and its cause is not known.
+- Planners still fill their cores in `bad-day.yaml`. When they were [three times too slow](planner-loop.md), changes stayed `pending` for over 30 s, which `unaccounted_paths` counts. Nothing sheds optional work when a planner falls behind, so a slower server could do that again.
+- `faults.yaml` with seed 4 ends with one of `late_closings`, for a repair 2 s before all servers are killed. That was on starved cores, with `aa9754b6` too.
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
 - In two of those six, seeds 74100 and 74104, the core link was not reached in 120 s. Release 0.4.0 misses it on 74104 too (recall 0.972 against 0.968), and has not run on 74100.
 - `audit -seed 90419` fails check 4i: three events that are still open at its end have 9 to 35 paths left as `budget`. A rolling upgrade from 0.4.0, seed 771302, left two. That run also failed check 4o, for a proof whose prober was wiped before it logged the acknowledgement: the audit's gap, since its tap has the trace.
@@ -19,6 +20,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`.
 
 **Alerts**
+- A foreign route's target can go dark when the route is withdrawn, and stays for about a minute if BMP reconnects then. It is not counted as cut off, but by reading, with eight vantage points or more its paths could still make an event that pages.
 - After a relapse, an alert was still open 120 s after the repair in 2 runs of 5. That may be the longer hold after a lull.
 - An outage on a path that went straight from a reroute into a hole named a link that does not exist (once).
 
