@@ -89,6 +89,8 @@ The reviews took 1.8% of a full-size `eval`'s processor time, before they were s
 ## What is left
 
 - **A link between ASes that flaps.** Its later rounds open events of their own beside the old one, and with no trace hinted some were missed outright (drawn seeds 1015 and 1023). The cause is not known.
+- **Prefixes that a static route pins** are reported with the others that their router names, if they are under one in eight, and a site's probe that finds one in place does not take it back. On FRR that was 5.5% of an event.
+- **A shift of one origin's prefixes** may find no owner, and then nothing is inferred: on FRR, 2,407 of 38,784 paths after 50 s. Letting a narrow event own the traces that it took did not mend it.
 - **`home` gains nothing**, and may cost a little. A provider's router does not see its customers choose another way, so its silence is no evidence.
 - **The pool is not told of roots.** It still needs a roll call to open an event, which a busy vantage point at a small budget fails, and it merges events that BGP tells apart.
 - **BGP as the evidence is soft state.** The ledger has only `inferred_changed`, and a new leader can say why for three minutes.

@@ -226,7 +226,8 @@ func (p *Listener) findRipples(suitors []*suitor) {
 	for i, w := range strays {
 		most := (min(len(p.scene.Vantages()), 64) - 1) / 4
 		for _, m := range movers[p.Atlas.Class(w.dest).Origin] {
-			if at := slices.IndexFunc(suitors, func(s *suitor) bool { return s.e == m.e }); at >= 0 && bits.OnesCount64(m.from) > most {
+			at := slices.IndexFunc(suitors, func(s *suitor) bool { return s.e == m.e })
+			if at >= 0 && w.at >= m.e.Began.Add(-cause.EarlySign) && bits.OnesCount64(m.from) > most {
 				most, claims[i] = bits.OnesCount64(m.from), claim{w.of, suitors[at]}
 			}
 		}
