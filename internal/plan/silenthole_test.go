@@ -92,4 +92,7 @@ func TestRoutersThatAreShortOfRepliesBeforeSilentDestinationsAreNoEvent(t *testi
 	wantNoEventOfRations(t, 1, 5, "b1 b-0")
 	wantNoEventOfRations(t, 1, 15, "b1 b-0")
 	wantNoEventOfRations(t, 3, 5, "b1 b-0")
+	wantNoEventOfRations(t, 3, 1, "b-0")
+	wantNoEventOfRations(t, 3, 1, "b1 b-0")
+	wantNoEventOfRations(t, 3, 1, "a4 b1 b-0")
 }

@@ -17,6 +17,16 @@ func (c *Change) Departure() route.Addr { return first(c.Zone.Left()) }
 // Arrival returns the first hop that it joined, if any.
 func (c *Change) Arrival() route.Addr { return first(c.Zone.Joined()) }
 
+// Forks returns the ASes in which the routes may part. A router answers from its neighbour's addresses too, and one that is silent may be in either.
+func (c *Change) Forks(asOf func(route.Addr) route.ASN) (ases []route.ASN) {
+	for _, hop := range []route.Addr{c.Zone.Branch, c.Departure(), c.Arrival()} {
+		if as := asOf(hop); as != 0 {
+			ases = with(ases, as)
+		}
+	}
+	return ases
+}
+
 // Left returns the lost hops that say where the change was. A route that breaks off loses every later hop too.
 func (c *Change) Left() []route.Addr {
 	left := c.Zone.Left()

@@ -56,6 +56,11 @@ func (c *Change) Borders(asOf func(route.Addr) route.ASN) []atlas.Border {
 	return borders(c.Old, c.Dest, asOf)
 }
 
+// Avoids reports whether a change got through, and crossed a border neither before nor after.
+func (c *Change) Avoids(b atlas.Border, asOf func(route.Addr) route.ASN) bool {
+	return !c.New.Stop.Broken() && !slices.Contains(borders(c.New, c.Dest, asOf), b) && !slices.Contains(c.Borders(asOf), b)
+}
+
 // stretch returns one side of a zone, with the hops on either side.
 func stretch(r route.Route, at, hops int) route.Route {
 	if at+hops+1 < len(r.Hops) {

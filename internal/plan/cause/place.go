@@ -32,6 +32,8 @@ type Place struct {
 	before, after []route.Addr
 	// turns counts the changes that left or joined a border of each AS.
 	turns map[route.ASN]int
+	// forks counts them by the AS in which the two routes part.
+	forks map[route.ASN]int
 	// reached counts the changes of routes that had got to their destination, and vanished those that now fall silent in the AS lostIn.
 	reached, vanished int
 	lostIn            route.ASN
@@ -53,7 +55,7 @@ const mostChanges = 60
 
 // NewPlace returns a place with no changes yet.
 func NewPlace(s Site, novel ...Mark) *Place {
-	p := &Place{Site: s, marks: map[Mark]int{}, novel: map[Mark]bool{}, turns: map[route.ASN]int{}, Origins: Origins{}, resumed: len(s.Keys) > 0}
+	p := &Place{Site: s, marks: map[Mark]int{}, novel: map[Mark]bool{}, turns: map[route.ASN]int{}, forks: map[route.ASN]int{}, Origins: Origins{}, resumed: len(s.Keys) > 0}
 	for _, m := range novel {
 		p.novel[m] = true
 	}
@@ -105,6 +107,9 @@ func (p *Place) Add(c *Change, asOf func(route.Addr) route.ASN) bool {
 	for _, as := range ases {
 		p.turns[as]++
 	}
+	for _, as := range c.Forks(asOf) {
+		p.forks[as]++
+	}
 	for _, b := range bordersAt(c.Old, p.Cell.Hop, c.Dest, asOf) {
 		p.borders = with(p.borders, b)
 	}
@@ -125,6 +130,9 @@ func (p *Place) fade() {
 	}
 	for as, n := range p.turns {
 		p.turns[as] = n / 2
+	}
+	for as, n := range p.forks {
+		p.forks[as] = n / 2
 	}
 }
 
@@ -162,7 +170,14 @@ func (p *Place) Inside() bool { return 2*p.kept > p.changes }
 // Its paths may all have left a border only if it is itself a link that has been dead since then.
 func (p *Place) mayBeFault(o *Place) bool {
 	const several = 4 // while routers converge, a path may keep a border that it is about to leave
-	return p.Inside() && (p.changes >= several || p.Empty() && o.Inside()) || p.dead() && p.lastInUse().Sub(o.Seen) <= clearly
+	return p.Inside() && (p.changes >= several && p.forksAt(o) || p.Empty() && o.Inside()) || p.dead() && p.lastInUse().Sub(o.Seen) <= clearly
+}
+
+// forksAt reports whether most of a place's paths turn off in another's AS, or at its border. The routers of an AS
+// before that one do not know of its links, so a path that they send another way has been moved by something else.
+func (p *Place) forksAt(o *Place) bool {
+	in := func(as route.ASN) bool { return 2*p.forks[as] > p.changes }
+	return o.as == 0 || in(o.as) || slices.ContainsFunc(p.borders, func(b atlas.Border) bool { return o.on(b) && (in(b[0]) || in(b[1])) })
 }
 
 // dead reports whether a link had lost its paths by the first look, as one that fails has. A session's leave one by one.
@@ -222,7 +237,9 @@ func (p *Place) darkBeside(o *Place, began time.Duration) bool {
 	oneOrigin := p.Cell.Origin == o.Cell.Origin && !p.Cell.Wide()
 	oneAS := p.as != 0 && p.as == o.as
 	near := oneAS || p.borderOf(o.as) || o.borderOf(p.as)
-	return p.Dark && o.Dark && (began <= atOnce || seen <= searching && (oneOrigin || near) || p.Cell.Past && o.Cell.Past && oneAS)
+	// While routers converge, one origin's packets may vanish anywhere.
+	elsewhere := (!p.Cell.Wide() || !o.Cell.Wide()) && p.lostIn != 0 && o.lostIn != 0 && p.lostIn != o.lostIn
+	return p.Dark && o.Dark && (began <= atOnce && !elsewhere || seen <= searching && (oneOrigin || near) || p.Cell.Past && o.Cell.Past && oneAS)
 }
 
 // vanishesWith reports whether the packets of two places are dropped in one AS, though not just after their hops.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -101,6 +102,32 @@ func (p Part) decided() bool {
 	return p.policy() || p.share(inUse) > 0.2
 }
 
+// isGain reports whether a part is the paths that a new border has drawn.
+func (p Part) isGain() bool { return p.Root.Joined && p.decided() }
+
+// Core returns the places to which others may be tied, given a cause's parts. A change of policy has hundreds, of which some
+// are there by chance, so those that lack its root draw none in after them.
+func (c Cause) Core(parts []Part) Cause {
+	if len(parts) > 0 && parts[0].Root.IsBorder() && parts[0].decided() {
+		return parts[0].Cause
+	}
+	if wide, _ := c.Sort(func(p *Place) bool { return p.Cell.Wide() }); len(parts) > 0 && parts[0].IsHole() && 2*wide.Moved() > c.Moved() {
+		return wide // its origins are those of many another event
+	}
+	return c
+}
+
+// Avoids reports whether the first of some parts is a new border that most of a cause's paths have neither come to nor come from.
+// Nothing chooses again for the sake of a route that it does not take.
+func (c Cause) Avoids(parts []Part, asOf func(route.Addr) route.ASN) bool {
+	if len(parts) == 0 || !parts[0].isGain() {
+		return false
+	}
+	return c.share(func(p *Place) float64 {
+		return one(len(p.Traces) > 0 && !slices.ContainsFunc(p.Traces, func(t Change) bool { return !t.Avoids(parts[0].Root.Border, asOf) }))
+	}) > most
+}
+
 // ases returns those in which a part's root may lie.
 func (p Part) ases() (ases []route.ASN) {
 	if p.Root.IsBorder() {
@@ -134,7 +161,14 @@ func (r Pace) Explains(part Part, c Cause) bool {
 
 // Place notes in each site of a cause where it lies, given its parts, and reports whether that has changed.
 func (c Cause) Place(parts []Part) (changed bool) {
+	var gained *atlas.Border
+	if len(parts) > 0 && parts[0].isGain() {
+		gained = new(parts[0].Root.Border)
+	}
 	for _, p := range c {
+		if (p.Gained == nil) != (gained == nil) || gained != nil && *p.Gained != *gained {
+			changed, p.Gained = true, gained
+		}
 		bordered := len(parts) > 0 && parts[0].Root.IsBorder() && p.has(parts[0].Root)
 		at := bordered && !parts[0].Root.Joined && p.on(parts[0].Root.Border)
 		way := bordered && !at && (!p.Cell.Wide() || !p.Empty())

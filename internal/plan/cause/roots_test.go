@@ -95,3 +95,22 @@ func TestPacketsThatVanishBehindATunnelAreOneHole(t *testing.T) {
 		}
 	}
 }
+
+func TestANewBorderExplainsOnlyPathsThatComeToIt(t *testing.T) {
+	old, next := via(11, 21, 22, 41, 91), via(11, 21, 61, 91)
+	drawn := cause.NewPlace(thinned(22, 0, 1, old, next)[0].Site, border(21, 61).Reversed())
+	for range 8 {
+		drawn.Add(change(old, next), asOf)
+	}
+	chance := thinned(26, 0, 8, via(12, 25, 26, 41, 91), via(12, 25, 71, 91))
+	again := thinned(62, 0, 8, via(11, 21, 61, 62, 91), via(11, 21, 61, 63, 91))
+	chance[0].Moved = 20
+	peering := append(cause.Cause{drawn}, chance...)
+	parts := peering.Divide(cause.Traffic{})
+	if !chance.Avoids(parts, asOf) || again.Avoids(parts, asOf) {
+		t.Error("only the paths that never cross it avoid it")
+	}
+	if core := peering.Core(parts); len(core) != 1 || core[0] != drawn {
+		t.Error("a site that is there by chance can draw others in")
+	}
+}

@@ -96,6 +96,8 @@ type Site struct {
 	// AtRoot says that it lies on the border whose loss is its event's root, and OnTheWay that the root is a border elsewhere.
 	AtRoot   bool `cbor:"31,keyasint,omitempty"`
 	OnTheWay bool `cbor:"32,keyasint,omitempty"`
+	// Gained is the new border, if any, that is its event's root.
+	Gained *atlas.Border `cbor:"33,keyasint,omitempty"`
 	// From is the event that had it before a split.
 	From event.ID `cbor:"30,keyasint,omitempty"`
 	// Spare are the hops of its first detour that no shard had heard before it was emptied.

@@ -33,6 +33,7 @@ func TestLyingInOneASTiesOnlyWhatOneFaultCanExplain(t *testing.T) {
 		"another border":         {thinned(26, time.Second, 8, via(11, 25, 26, 61, 81), via(11, 25, 27, 71, 81)), false},
 		"the same border":        {thinned(26, time.Second, 1, via(11, 25, 26, 42, 81), via(11, 25, 27, 71, 81)), true},
 		"a change inside the AS": {thinned(26, time.Second, 8, via(11, 25, 26, 28, 81), via(11, 25, 27, 28, 81)), true},
+		"another way in":         {thinned(26, time.Second, 8, via(11, 12, 13, 26, 28, 81), via(11, 12, 14, 27, 28, 81)), false},
 		"one trace of that":      {thinned(26, time.Second, 1, via(11, 25, 26, 28, 81), via(11, 25, 27, 28, 81)), false},
 		"a loop":                 {thinned(26, time.Second, 1, via(11, 25, 26, 28, 81), loop), false},
 		"a router's other link":  {emptied(26, time.Second, via(11, 25, 26, 61, 81), via(11, 25, 27, 71, 81)), true},

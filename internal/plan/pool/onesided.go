@@ -7,7 +7,7 @@ import (
 )
 
 // A change at one vantage point moves too small a share of a hop that many share for a fair sample to show it.
-// So when a swap goes unexplained, the roll is also called of that vantage point's paths alone.
+// So when a swap goes unexplained, or cuts a path off, the roll is also called of that vantage point's paths alone.
 
 // ownCells returns the cells in which a change began, cut down to its vantage point.
 func ownCells(c *cause.Change, cells []cause.Cell) (own []cause.Cell) {

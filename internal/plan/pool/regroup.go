@@ -72,7 +72,7 @@ func (p *Pool) ripples(f, of *file) bool {
 }
 
 func (p *Pool) kinship(f, of *file) cause.Kinship {
-	if len(of.parts) == 0 {
+	if len(of.parts) == 0 || f.cause.Avoids(of.parts, p.cfg.ASOf) {
 		return cause.Unrelated
 	}
 	return p.pace().Ripple(f.cause, of.parts[0], of.origins, p.origins)
@@ -98,9 +98,17 @@ func (p *Pool) together(f, o *file) bool {
 	if f.cause[0].From == o.ID || o.cause[0].From == f.ID {
 		return false // no lesser evidence undoes a split
 	}
+	if f.cause.Moved() > o.cause.Moved() {
+		f, o = o, f
+	}
 	pace := p.pace()
-	return p.ripples(f, o) || p.ripples(o, f) || pace.Together(f.cause, o.cause) && !p.apart(f, o) ||
+	return p.ripples(f, o) || p.ripples(o, f) || p.tied(f.cause, o) && !p.apart(f, o) ||
 		len(f.parts)+len(o.parts) == 0 && cause.CrossAlike(f.crossings, o.crossings) && pace.InTime(f.cause, o.cause, settling)
+}
+
+// tied reports whether some sites are tied to an event by anything but its root.
+func (p *Pool) tied(c cause.Cause, f *file) bool {
+	return p.pace().Together(f.cause.Core(f.parts), c) && !c.Avoids(f.parts, p.cfg.ASOf)
 }
 
 // gaveAway reports whether an event has passed a site that has a cell's paths to another.

@@ -1,6 +1,7 @@
 package scene
 
 import (
+	"math"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/plan/cause"
@@ -36,6 +37,23 @@ func (e *Footprint) OffDetour(c *Change) bool {
 // SharesDetour reports whether a change has joined a hop that a fair share of the event's have.
 func (e *Footprint) SharesDetour(c *Change) bool {
 	return slices.ContainsFunc(c.Marks, func(m cause.Mark) bool { return m.Joined && 3*e.joined[m.Hop] > e.lessons })
+}
+
+// AvoidedBy reports whether the event's root is a new border, and a change shows no sign of it.
+func (e *Footprint) AvoidedBy(c *Change) bool {
+	return len(e.sites) > 0 && e.sites[0].Gained != nil && !e.SharesDetour(c) && c.Spell().Avoids(*e.sites[0].Gained, e.p.Atlas.AS)
+}
+
+// Likeness says how far a change has left and joined the hops that the event's traces did. Each counts for more the commoner it is among those.
+func (e *Footprint) Likeness(c *Change) (likeness float64) {
+	for _, m := range c.Marks {
+		n := e.left[m.Hop]
+		if m.Joined {
+			n = e.joined[m.Hop]
+		}
+		likeness += math.Log1p(100 * float64(n) / float64(e.lessons+1))
+	}
+	return likeness
 }
 
 // BypassedBy reports whether a change takes a path round the event's cut, and through its sites as before.

@@ -47,7 +47,7 @@ func (v *Prober) nextSuspect(now route.Time, needless func(routeset.Dest) bool) 
 		case v.busy[s.Dest] == 0 && v.p.Book(now, pace.Urgent, v.p.EvenRate(), Around(r, s.TTL)...):
 			v.suspects = slices.Delete(v.suspects, i, i+1)
 			t := TraceTask(s.Dest, s.TTL, probe.Triage)
-			t.Spreads, t.Done = true, v.retryIfUnheard(s)
+			t.Spreads, t.Sifted, t.Done = true, true, v.retryIfUnheard(s)
 			return t, true
 		}
 	}

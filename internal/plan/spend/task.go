@@ -15,6 +15,8 @@ type Job struct {
 	Dest routeset.Dest
 	// Spreads says of a trace that whatever it finds is likely to have moved other paths too.
 	Spreads bool
+	// Sifted says that triage has reasons of its own to think so.
+	Sifted bool
 	// Hinted says that someone wants to hear of it, however few those are.
 	Hinted bool
 	// Done gets the finding, or nil if none came.

@@ -37,12 +37,23 @@ func (p *Triage) drawnBy(c *looseChange) *scene.Footprint {
 	return nil
 }
 
+// anothers reports whether something else has taken a path off a site. It has got past a hole that other paths still come to,
+// or avoids the event's new border. Or the site is only on the way to its event's border, and the change has another event's key in place of that one's.
+func (p *Triage) anothers(q *scene.Site, c *looseChange) bool {
+	has := func(e *scene.Footprint) bool {
+		k, ok := p.key(e, c)
+		return ok && (k.Sure || k.Mark.IsBorder())
+	}
+	return q.Dark && !q.Empty() && !c.New.Stop.Broken() || q.Footprint().AvoidedBy(c.Change) ||
+		q.OnTheWay && !has(q.Footprint()) && slices.ContainsFunc(p.scene.Live(), has)
+}
+
 // offer gives a change that has found no site of its own to the event that has the best claim to it, if any.
 func (p *Triage) offer(now route.Time, c *looseChange) {
 	var best *scene.Footprint
 	most := 0
 	for _, e := range p.scene.Live() {
-		if n := p.claim(e, c); n > 0 && n >= most {
+		if n := p.claim(e, c); n > most || n > 0 && n == most && e.Likeness(c.Change) >= best.Likeness(c.Change) {
 			best, most = e, n
 		}
 	}
@@ -65,9 +76,10 @@ func (p *Triage) claim(e *scene.Footprint, c *looseChange) int {
 	switch {
 	case p.cutsAlike(e, c):
 		return 2
-	case p.books.ReportOf(e).CutBefore(c.Change), e.BypassedBy(c.Change), e.MendedBy(c.Change), p.books.ReportOf(e).IsAnothers(c.Path):
+	case p.books.ReportOf(e).CutBefore(c.Change), e.BypassedBy(c.Change), e.MendedBy(c.Change), e.AvoidedBy(c.Change), p.books.ReportOf(e).IsAnothers(c.Path):
 	case keyed && k.Sure && !k.Mark.Joined:
 		return 4
+	case (e.Dark || e.OnlyCuts()) && !c.New.Stop.Broken() && !c.Old.Stop.Broken():
 	case !c.Confirmed && c.MayBeFork(c.Zones[0]) && !k.Mark.IsBorder():
 	case keyed && k.Sure:
 		return 4
@@ -75,9 +87,9 @@ func (p *Triage) claim(e *scene.Footprint, c *looseChange) int {
 		return 3
 	case young && len(stack) > 0 && stack[len(stack)-1].By == e && (c.Old.Stop.Broken() || !e.SettledAtOnce()):
 		return 2 // a path that is traced while routers converge can move once more
-	case young && e.HasMoved(c.Dest) && (!e.Wide() || e.SharesDetour(c.Change)), age > 0 && age < term.Pursuit*2/3 && p.knocksOn(e, c):
-		return weakClaim
-	case p.resembles(e, c):
+	case c.Uncorroborated(c.Zones[0]) && (e.BetweenASes() || !p.evidence.Diamond(c.Zones[0])):
+		// Only a rehash moves one path of an origin and leaves the rest. Otherwise it was a stale import.
+	case young && e.HasMoved(c.Dest) && (!e.Wide() || e.SharesDetour(c.Change)), p.resembles(e, c):
 		return weakClaim
 	}
 	return 0
@@ -102,10 +114,3 @@ func (p *Triage) cutsAlike(e *scene.Footprint, c *looseChange) bool {
 
 // weakClaim is that of an event which has only moved the same destinations.
 const weakClaim = 1
-
-// knocksOn reports whether a change may be another AS's answer to the event: where one's route to an origin has grown
-// longer, its neighbours choose again.
-func (p *Triage) knocksOn(e *scene.Footprint, c *looseChange) bool {
-	return e.Wide() && e.BetweenASes() && e.Size() >= term.ManyPaths*10 && e.MovedOrigin(c.Dest) &&
-		!e.Ebbing(c.Key.At) && !c.New.Stop.Broken() && slices.ContainsFunc(c.Marks, cause.Mark.IsBorder)
-}

@@ -38,7 +38,7 @@ func (p *Triage) follow(now route.Time, c *looseChange) {
 		p.confirm(now, c, func() {
 			c.Confirmed = true
 			for _, z := range c.Zones {
-				p.Outbox.Sightings = append(p.Outbox.Sightings, p.sighting(c, z))
+				p.sightIfSpread(now, c, z)
 			}
 		})
 		return

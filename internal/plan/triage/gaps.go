@@ -68,7 +68,7 @@ func (p *Triage) inherit(now route.Time, changes []*shard.Change) {
 			p.at(v).gaps.add(stored)
 		}
 		p.books.NoteReplies(v, c.Dest, &route.Trace{Route: stored.New})
-		p.rule(now, c, spend.Job{Spreads: true})
+		p.rule(now, c, spend.Job{Spreads: true, Sifted: true})
 	}
 }
 
@@ -158,5 +158,5 @@ func (p *Triage) renew(now route.Time, v *scene.Vantage, stored *shard.Change, a
 		c.Old, c.Imported, c.otherFlow, c.hinted, c.Decided, c.decideBy = was.Old, was.Imported, was.otherFlow, was.hinted, was.Decided, was.decideBy
 		was.Taken = true // by its successor
 	}
-	p.rule(now, c, spend.Job{Spreads: true})
+	p.rule(now, c, spend.Job{Spreads: true, Sifted: true})
 }

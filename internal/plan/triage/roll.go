@@ -137,7 +137,7 @@ func (p *Triage) countTraced(r *roll, i, doubted int) {
 		}
 	}
 	n := len(traced)
-	if 4*n <= got.Paths+doubted {
+	if got.Traced = n; 4*n <= got.Paths+doubted {
 		return
 	}
 	got.Paths, got.Count.Moved = got.Paths+n, int32(min(n, term.RollDraw))

@@ -76,7 +76,7 @@ func (p *Triage) Traced(now route.Time, v *scene.Vantage, f *shard.Finding, j sp
 // rule decides what can be decided of a change at once, and keeps it as loose if no event takes it.
 func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 	v := c.V
-	c.hinted = c.hinted || j.Hinted
+	c.hinted, c.sifted = c.hinted || j.Hinted, j.Sifted
 	stored := c.Old
 	if scene.SameCut(c.Old, c.New) {
 		p.ruleSameCut(c)
@@ -108,7 +108,7 @@ func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 	for _, z := range c.Zones {
 		for _, hop := range append(z.Left(), z.Branch) {
 			for q := range p.sites.InquiriesAt(hop) {
-				if q.Concerns(c.Change) && (drawn == q.Footprint() || (drawn == nil || drawn.Began < q.Footprint().Began || q.Empty()) && q.Expects(now, c.Change)) {
+				if q.Concerns(c.Change) && (drawn == q.Footprint() || (drawn == nil || drawn.Began < q.Footprint().Began || q.Empty()) && q.Expects(now, c.Change)) && !p.anothers(q.Site, c) {
 					q.Take(now, c.Change)
 				}
 			}
@@ -146,6 +146,9 @@ func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 	}
 	// A path that has only just been measured, or that joins a link which none had, has not merely been corrected.
 	c.sight = !c.Stale && (j.Spreads || !c.Imported || c.New.Stop.Broken() && c.New.Stop != route.Dark || p.unusual(c) || len(p.evidence.Novel(c.Zones[0])) > 0 && p.evidence.Heard(c.Spell().Departure()) != 0)
+	if c.Old.Stop == route.Dark && (c.New.Stop == route.Dark || c.New.Stop == route.Gap) && !slices.ContainsFunc(c.Zones[0].Old, route.Addr.Answers) {
+		c.sight = false // how far its replies go is up to its routers' rations
+	}
 	if c.sight && c.Spell().Dark() {
 		c.faint, c.due = !p.evidence.SilenceTells(c.Old, len(c.New.Hops)+1, c.Key.At) && !c.hinted, now.Add(darkWait)
 		c.sight = !c.faint || c.Old.Stop == route.Gap && p.State.Follows(roster.SecondVersion)

@@ -56,24 +56,48 @@ func (p *Triage) sift(now route.Time, v *scene.Vantage, d routeset.Dest, r route
 	if !reply.Answers() && hop == p.Table.Addr(d) {
 		ttl, hop = 0, route.Silent
 	}
-	likes := p.likes(v, d, ttl, hop)
+	imported, _ := v.Routes.Imported(d)
+	if reply.Answers() && reply != p.Table.Addr(d) && p.Atlas.Paths(p.Atlas.ID(reply)) == 0 && p.evidence.Heard(hop) != 0 && p.Atlas.Paths(p.Atlas.ID(hop)) >= term.ManyPaths {
+		v.TraceSoon(now, s, hop)
+		return
+	}
+	p.askLikes(now, mismatch{scene.Path{V: v, Dest: d}, ttl, hop, reply, imported}, true, func(now route.Time, spreads bool) {
+		if spreads {
+			v.TraceSoon(now, s, hop)
+		} else {
+			v.TraceLater(s)
+		}
+	})
+}
+
+// mismatch is a reply in place of a path's hop.
+type mismatch struct {
+	scene.Path
+	ttl        int
+	hop, reply route.Addr
+	imported   bool
+}
+
+// askLikes finds out whether a mismatch has spread to other paths. Those that there are none of, or that cannot be asked, count as assumed.
+func (p *Triage) askLikes(now route.Time, m mismatch, assumed bool, done func(now route.Time, spreads bool)) {
+	hop, reply, likes := m.hop, m.reply, p.likes(m.V, m.Dest, m.ttl, m.hop)
 	// One like path in twenty differs by chance. A route that we measured ourselves cannot be a stale import.
 	waiting, wanted := len(likes), 1
-	if imported, _ := v.Routes.Imported(d); imported {
+	if m.imported {
 		wanted = min(len(likes), 2)
 	}
-	if len(likes) == 0 || reply.Answers() && reply != p.Table.Addr(d) && p.Atlas.Paths(p.Atlas.ID(reply)) == 0 && p.evidence.Heard(hop) != 0 && p.Atlas.Paths(p.Atlas.ID(hop)) >= term.ManyPaths {
-		v.TraceSoon(now, s, hop)
+	if len(likes) == 0 {
+		done(now, assumed)
 		return
 	}
 	verdict := func(now route.Time, moved bool) {
 		if waiting--; moved {
 			if wanted--; wanted == 0 {
-				v.TraceSoon(now, s, hop)
+				done(now, true)
 			}
 		}
 		if waiting == 0 && wanted > 0 {
-			v.TraceLater(s)
+			done(now, false)
 		}
 	}
 	for _, like := range likes {
@@ -83,7 +107,7 @@ func (p *Triage) sift(now route.Time, v *scene.Vantage, d routeset.Dest, r route
 			at = len(r.Hops)
 		}
 		if wanted <= 0 || !p.spend.Book(now, pace.Urgent, p.spend.EvenRate(), r.At(at), reply) {
-			verdict(now, true) // the router is busy, so something is afoot
+			verdict(now, assumed) // the router is busy, so something is afoot
 			continue
 		}
 		like.V.Urge(spend.CheckTask(like.Dest, spend.Onward(r, at), probe.Triage, func(now route.Time, f *shard.Finding) {

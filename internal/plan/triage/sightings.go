@@ -23,7 +23,7 @@ func (p *Triage) sighting(c *looseChange, z route.Zone) pool.Sighting {
 		s.Left = c.V.LeftHops(c.Stored, z.Joined())
 	}
 	for _, e := range p.scene.Live() {
-		if p.resembles(e, c) && (s.Like == 0 || e.Size() > p.scene.Find(s.Like).Size()) {
+		if p.resembles(e, c) && (s.Like == 0 || e.Likeness(c.Change) > p.scene.Find(s.Like).Likeness(c.Change)) {
 			s.Like = e.ID
 		}
 	}
@@ -38,6 +38,25 @@ func (p *Triage) sighting(c *looseChange, z route.Zone) pool.Sighting {
 		s.Since = p.heldSince(c, z)
 	}
 	return s
+}
+
+// sightIfSpread tells the pool of a zone, once like paths have borne an import out. The search around an event traces
+// stale ones by the hundred, and their roll calls would take the room of the next event's.
+func (p *Triage) sightIfSpread(now route.Time, c *looseChange, z route.Zone) {
+	sight := func(_ route.Time, spreads bool) {
+		if spreads {
+			p.Outbox.Sightings = append(p.Outbox.Sightings, p.sighting(c, z))
+		}
+	}
+	// A shard with few vantage points cannot ask how others fare to the same destination. Only a roll call can.
+	const several = 4
+	left := z.Left()
+	if len(p.scene.Vantages()) < several || c.sifted || c.hinted || !c.Imported || c.New.Stop.Broken() || len(left) == 0 || p.keyed(c) || len(p.evidence.Novel(z)) > 0 {
+		sight(now, true)
+		return
+	}
+	ttl := slices.Index(c.Old.Hops, left[0]) + 1
+	p.askLikes(now, mismatch{c.Path, ttl, left[0], c.New.At(ttl), true}, false, sight)
 }
 
 // sightCrowds tells the pool again of each hop that many loose changes have left, and that has not answered since.

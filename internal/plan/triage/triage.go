@@ -91,8 +91,8 @@ type looseChange struct {
 	otherFlow bool
 	// unsure says that nothing but that speaks for its being stale, so an event may yet be found for it.
 	unsure bool
-	// hinted says that a hint led to it, and back that it takes back the path's last change.
-	hinted, back bool
+	// hinted says that a hint led to it, sifted that like paths did, and back that it takes back the path's last change.
+	hinted, sifted, back bool
 	// settled is the event, if any, that reported the move and settled before it was traced.
 	settled event.ID
 	// claimed says that an event has it for want of a better.
