@@ -128,6 +128,17 @@ func (c Cause) Avoids(parts []Part, asOf func(route.Addr) route.ASN) bool {
 	}) > most
 }
 
+// Strangers returns the sites of single origins that avoid the first of some parts, and to whose origins it has drawn no path.
+// They were tied to it before it had a root, as they were found while its routers tried other ways.
+func (c Cause) Strangers(parts []Part, asOf func(route.Addr) route.ASN) (strangers Cause) {
+	if len(parts) == 0 || !parts[0].isGain() {
+		return nil
+	}
+	theirs := parts[0].origins()
+	strangers, _ = c.Sort(func(p *Place) bool { return !p.Cell.Wide() && !theirs[p.Cell.Origin] && Cause{p}.Avoids(parts, asOf) })
+	return strangers
+}
+
 // ases returns those in which a part's root may lie.
 func (p Part) ases() (ases []route.ASN) {
 	if p.Root.IsBorder() {

@@ -110,6 +110,11 @@ func TestANewBorderExplainsOnlyPathsThatComeToIt(t *testing.T) {
 	if !chance.Avoids(parts, asOf) || again.Avoids(parts, asOf) {
 		t.Error("only the paths that never cross it avoid it")
 	}
+	for origin, strangers := range map[atlas.Origin]int{atlas.OriginOf(addr(91), asOf(addr(91))): 0, 7: 1} {
+		if chance[0].Cell.Origin = origin; len(peering.Strangers(parts, asOf)) != strangers {
+			t.Errorf("with origin %d, want %d strangers", origin, strangers)
+		}
+	}
 	if core := peering.Core(parts); len(core) != 1 || core[0] != drawn {
 		t.Error("a site that is there by chance can draw others in")
 	}

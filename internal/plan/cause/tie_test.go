@@ -112,6 +112,14 @@ func TestALinksOtherFamilyIsPartOfItThoughFoundLate(t *testing.T) {
 	}
 }
 
+func TestOneOriginsSilenceInAnotherASIsNoPartOfAHole(t *testing.T) {
+	origin := thinned(52, time.Second, 4, via(13, 51, 52, 71), dark(13, 51))
+	origin[0].Dark, origin[0].Cell.Origin = true, 7
+	if cause.Pace(time.Minute).Together(hole(0, via(11, 21, 22, 91)), origin) {
+		t.Error("they are one cause")
+	}
+}
+
 func TestAHoleIsNoPartOfAnOlderOneWhosePartIsFoundAtThatMoment(t *testing.T) {
 	older := append(hole(0, via(11, 21, 22, 91)), hole(15*time.Second, via(12, 25, 26, 91))...)
 	if cause.Pace(time.Minute).Together(older, hole(16*time.Second, via(13, 51, 52, 71))) {

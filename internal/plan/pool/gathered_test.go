@@ -16,3 +16,20 @@ func TestAnOriginsCellThatHasPlainlyStaleImportsOpensNoEvent(t *testing.T) {
 		}
 	}
 }
+
+func TestStaleImportsOpenNoEventThoughTheFirstRouteWasMeasured(t *testing.T) {
+	p, call := New(Config{}, nil, 0, 0), &rollCall{Call: &Call{}}
+	if p.sound(call, estimate{Cell: cause.Cell{Origin: 1}, count: belief.Count{Moved: 14, Stayed: 2}, lone: 13}, Votes{}) {
+		t.Error("it is sound, though nearly all that have moved were alone in their origin")
+	}
+}
+
+func TestASmallShareOfAnOriginsImportsOpensNoEvent(t *testing.T) {
+	p, call := New(Config{}, nil, 0, 0), &rollCall{Call: &Call{}, sighting: Sighting{Imported: true}}
+	for moved, want := range map[float64]bool{30: false, 200: true} {
+		e := estimate{Cell: cause.Cell{Origin: 1}, count: belief.Count{Moved: 11, Stayed: 34}, paths: 440, moved: moved}
+		if p.sound(call, e, Votes{Came: 30, Old: 25}) != want {
+			t.Errorf("with %.0f of 440 moved, it is sound: %t", moved, !want)
+		}
+	}
+}

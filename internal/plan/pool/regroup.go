@@ -183,6 +183,9 @@ func (p *Pool) otherCause(f *file) cause.Cause {
 		}
 		return other.Cause
 	}
+	if strangers := f.cause.Strangers(f.parts, p.cfg.ASOf); strangers.Moved() >= least && strangers.Paths() >= trifle/4*f.cause.Paths() {
+		return strangers
+	}
 	for _, at := range pace.Strays(first, f.cause, p.origins) {
 		if at.Moved >= least && at.From == 0 {
 			return cause.Cause{at}
