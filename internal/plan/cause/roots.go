@@ -15,6 +15,8 @@ type Part struct {
 	// Share is that of the root's paths which have moved. All of a new link's have.
 	Share float64
 	Cause
+	// ofPolicy says that the root is a border and no fault, and gain that it is a new one which has drawn paths from several others.
+	ofPolicy, gain bool
 }
 
 // IsHole reports whether a part's packets vanish.
@@ -31,6 +33,8 @@ func (c Cause) Divide(t Traffic) (parts []Part) {
 	hole, rest := c.Sort((*Place).drops)
 	for part, ok := rest.root(t); ok; part, ok = rest.root(t) {
 		part.Cause, rest = rest.Sort(func(p *Place) bool { return p.has(part.Root) })
+		part.ofPolicy = part.Root.IsBorder() && part.decided()
+		part.gain = part.ofPolicy && part.Root.Joined && !part.leftOneBorder()
 		parts = append(parts, part)
 	}
 	if hole.Settled() {
@@ -102,13 +106,21 @@ func (p Part) decided() bool {
 	return p.policy() || p.share(inUse) > 0.2
 }
 
-// isGain reports whether a part is the paths that a new border has drawn.
-func (p Part) isGain() bool { return p.Root.Joined && p.decided() }
+// leftOneBorder reports whether nearly all of a part's paths have. A new border may then be only their detour.
+func (p Part) leftOneBorder() bool {
+	explains := p.explains()
+	for m, paths := range explains {
+		if m.IsBorder() && !m.Joined && paths >= common*explains[p.Root] {
+			return true
+		}
+	}
+	return false
+}
 
 // Core returns the places to which others may be tied, given a cause's parts. A change of policy has hundreds, of which some
 // are there by chance, so those that lack its root draw none in after them.
 func (c Cause) Core(parts []Part) Cause {
-	if len(parts) > 0 && parts[0].Root.IsBorder() && parts[0].decided() {
+	if len(parts) > 0 && parts[0].ofPolicy {
 		return parts[0].Cause
 	}
 	if wide, _ := c.Sort(func(p *Place) bool { return p.Cell.Wide() }); len(parts) > 0 && parts[0].IsHole() && 2*wide.Moved() > c.Moved() {
@@ -120,7 +132,7 @@ func (c Cause) Core(parts []Part) Cause {
 // Avoids reports whether the first of some parts is a new border that most of a cause's paths have neither come to nor come from.
 // Nothing chooses again for the sake of a route that it does not take.
 func (c Cause) Avoids(parts []Part, asOf func(route.Addr) route.ASN) bool {
-	if len(parts) == 0 || !parts[0].isGain() {
+	if len(parts) == 0 || !parts[0].gain {
 		return false
 	}
 	return c.share(func(p *Place) float64 {
@@ -131,7 +143,7 @@ func (c Cause) Avoids(parts []Part, asOf func(route.Addr) route.ASN) bool {
 // Strangers returns the sites of single origins that avoid the first of some parts, and to whose origins it has drawn no path.
 // They were tied to it before it had a root, as they were found while its routers tried other ways.
 func (c Cause) Strangers(parts []Part, asOf func(route.Addr) route.ASN) (strangers Cause) {
-	if len(parts) == 0 || !parts[0].isGain() {
+	if len(parts) == 0 || !parts[0].gain {
 		return nil
 	}
 	theirs := parts[0].origins()
@@ -173,7 +185,7 @@ func (r Pace) Explains(part Part, c Cause) bool {
 // Place notes in each site of a cause where it lies, given its parts, and reports whether that has changed.
 func (c Cause) Place(parts []Part) (changed bool) {
 	var gained *atlas.Border
-	if len(parts) > 0 && parts[0].isGain() {
+	if len(parts) > 0 && parts[0].gain {
 		gained = new(parts[0].Root.Border)
 	}
 	for _, p := range c {

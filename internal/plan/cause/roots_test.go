@@ -99,8 +99,9 @@ func TestPacketsThatVanishBehindATunnelAreOneHole(t *testing.T) {
 func TestANewBorderExplainsOnlyPathsThatComeToIt(t *testing.T) {
 	old, next := via(11, 21, 22, 41, 91), via(11, 21, 61, 91)
 	drawn := cause.NewPlace(thinned(22, 0, 1, old, next)[0].Site, border(21, 61).Reversed())
-	for range 8 {
+	for range 4 {
 		drawn.Add(change(old, next), asOf)
+		drawn.Add(change(via(11, 21, 22, 51, 81), via(11, 21, 61, 81)), asOf)
 	}
 	chance := thinned(26, 0, 8, via(12, 25, 26, 41, 91), via(12, 25, 71, 91))
 	again := thinned(62, 0, 8, via(11, 21, 61, 62, 91), via(11, 21, 61, 63, 91))
