@@ -17,9 +17,9 @@ func (c *Change) Departure() route.Addr { return first(c.Zone.Left()) }
 // Arrival returns the first hop that it joined, if any.
 func (c *Change) Arrival() route.Addr { return first(c.Zone.Joined()) }
 
-// Forks returns the ASes in which the routes may part. A router answers from its neighbour's addresses too, and one that is silent may be in either.
+// Forks returns the ASes in which the routes may part. A router answers from its neighbour's addresses too, so the hops just after it count.
 func (c *Change) Forks(asOf func(route.Addr) route.ASN) (ases []route.ASN) {
-	for _, hop := range []route.Addr{c.Zone.Branch, c.Departure(), c.Arrival()} {
+	for _, hop := range []route.Addr{c.Zone.Branch, first(c.Zone.Old), first(c.Zone.New)} {
 		if as := asOf(hop); as != 0 {
 			ases = with(ases, as)
 		}

@@ -22,6 +22,11 @@ func thinned(hop byte, after time.Duration, traces int, old, next route.Route) c
 	return c
 }
 
+func hidden(r route.Route, at int) route.Route {
+	r.Hops[at] = route.Silent
+	return r
+}
+
 func TestLyingInOneASTiesOnlyWhatOneFaultCanExplain(t *testing.T) {
 	lost := emptied(22, 0, via(11, 21, 22, 41, 91), via(11, 21, 23, 51, 91))
 	loop := route.Route{Hops: via(11, 25, 27, 25, 27).Hops, Stop: route.Loop}
@@ -34,6 +39,7 @@ func TestLyingInOneASTiesOnlyWhatOneFaultCanExplain(t *testing.T) {
 		"the same border":        {thinned(26, time.Second, 1, via(11, 25, 26, 42, 81), via(11, 25, 27, 71, 81)), true},
 		"a change inside the AS": {thinned(26, time.Second, 8, via(11, 25, 26, 28, 81), via(11, 25, 27, 28, 81)), true},
 		"another way in":         {thinned(26, time.Second, 8, via(11, 12, 13, 26, 28, 81), via(11, 12, 14, 27, 28, 81)), false},
+		"that, by silent hops":   {thinned(26, time.Second, 8, hidden(via(11, 12, 13, 26, 28, 81), 2), via(11, 12, 14, 15, 27, 28, 81)), false},
 		"one trace of that":      {thinned(26, time.Second, 1, via(11, 25, 26, 28, 81), via(11, 25, 27, 28, 81)), false},
 		"a loop":                 {thinned(26, time.Second, 1, via(11, 25, 26, 28, 81), loop), false},
 		"a router's other link":  {emptied(26, time.Second, via(11, 25, 26, 61, 81), via(11, 25, 27, 71, 81)), true},
