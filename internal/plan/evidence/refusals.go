@@ -87,7 +87,10 @@ func (v *View) NoteRefusal(now route.Time, f *shard.Finding, reported bool) (bey
 		v.p.refusers.note(now, refuser{by, v}, viewPath{v, d})
 		s.drop(d)
 	case v.silenceCounts(now, d, by):
-		if f.Change != nil { // it has only now lost its refusal
+		// It has only now lost its refusal. The chores would pass over a path that has more probes under way.
+		if f.Change != nil && v.IsBusy(d) {
+			v.TraceSoon(now, spend.Suspect{Dest: d}, route.Silent)
+		} else if f.Change != nil {
 			v.TraceLater(spend.Suspect{Dest: d})
 		}
 	default:
