@@ -57,10 +57,6 @@ func (p *Triage) sift(now route.Time, v *scene.Vantage, d routeset.Dest, r route
 		ttl, hop = 0, route.Silent
 	}
 	imported, _ := v.Routes.Imported(d)
-	if reply.Answers() && reply != p.Table.Addr(d) && p.Atlas.Paths(p.Atlas.ID(reply)) == 0 && p.evidence.Heard(hop) != 0 && p.Atlas.Paths(p.Atlas.ID(hop)) >= term.ManyPaths {
-		v.TraceSoon(now, s, hop)
-		return
-	}
 	p.askLikes(now, mismatch{scene.Path{V: v, Dest: d}, ttl, hop, reply, imported}, true, func(now route.Time, spreads bool) {
 		if spreads {
 			v.TraceSoon(now, s, hop)
@@ -86,7 +82,7 @@ func (p *Triage) askLikes(now route.Time, m mismatch, assumed bool, done func(no
 	if m.imported {
 		wanted = min(len(likes), 2)
 	}
-	if len(likes) == 0 {
+	if len(likes) == 0 || reply.Answers() && reply != p.Table.Addr(m.Dest) && p.Atlas.Paths(p.Atlas.ID(reply)) == 0 && p.evidence.Heard(hop) != 0 && p.Atlas.Paths(p.Atlas.ID(hop)) >= term.ManyPaths {
 		done(now, assumed)
 		return
 	}
