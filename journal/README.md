@@ -47,6 +47,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [What makes sites one cause](one-cause.md)
 - [One reading of a reply](one-reading.md)
 - [Roots, ripples and splits](roots.md)
+- [Whose path it is](attribution.md)
 
 ## The model, which was built and not merged
 

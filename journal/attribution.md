@@ -16,7 +16,7 @@ That lateness was the planner's time: `eval` of the same seed detects all five i
 |---|---|---|
 | 1,837 of 2,077 roll calls in 70 s were of no planned event, and real sightings waited behind them | The search traces stale imports, and every such trace counted as spreading | Like paths are asked first |
 | A shift's site of 134,000 paths joined the link after one call | Both hops were in one AS. But the shift's paths turned off in the AS before | That tie needs the routes to part in the link's AS |
-| The same, another time | The site seemed slight, since another had its paths in doubt, and the link adopted it for its likeness | A whole hop that is in use is not adopted |
+| The same, another time | The site seemed slight, since another had its paths in doubt, and the link adopted it for its likeness | A whole hop that is in use is adopted only as a rehash inside its AS |
 | Two sessions of one shift stayed two events | The smaller was shown 0.4 s before the larger began, which forbade the merge | With one root they merge into the earlier |
 | Some 5,000 changes of no planned event went to events | A weak claim asked only for a moved origin and a hop in common | See below |
 | A de-peering's last paths went to the peering, the shift and the hole | Of equal claims the latest event won | The likest wins. An outage takes no path that gets through |
@@ -38,7 +38,7 @@ Full size. Runs ended at 60 s, and the first at 70, so none has an undo. Each ro
 | A new border's avoiders, and its core | 5.5, 6.5, **23** | not read, 0, 2,018, 3,880, 1,199 | 1,086 | 13 | **1 false event**: the hole with the peering in it |
 | Holes' ties, strangers, no busy hop adopted | 5.5, 5, 11.5 | **5,671**, 13, 1,123, 526, 686 | 1,158 | 13 | none |
 
-The link's 5,671 came of a silent hop at the place where the routes part. That, the merge into the earlier event, and the need for several lost borders came after the last run, and have only their tests.
+The link's 5,671 came of a silent hop at the place where the routes part. That, the merge into the earlier event, the need for several lost borders and the exception for a rehash came after the last run, and have only their tests.
 No change was measured by itself. **Duplicates are no fewer.**
 
 Mid 62003 gave the peering a precision of 0.88 before, and 0.96 with avoiders. Mid 62001 whole reached four events of five both before and after the second row, and took 399 and 423 s of CPU, the latter with the taps.
@@ -64,6 +64,7 @@ A dark route that only gains a hop is no sighting either. The three harmless pla
 
 - **Asking like paths in every shard.** One with a single vantage point cannot ask how others fare to the same destination, and rehashed flows were missed on 10 seeds of 12.
 - **No weak claim for any import that its siblings do not bear out.** A rehash is just that.
+- **Adopting no whole hop that is in use.** Rehashed flows were missed on 6 seeds of 10, against 1.
 - **Every new border as a gain.** A shift onto an unused neighbour then refused its own ripples.
 - **Tracing a silent path with no like paths asked.** A check's result does not say which TTL it began at, so it cannot be told from a host that is down.
 - [Counting an emptied hop once](roots/widen-once.patch) still fails a story.
@@ -74,3 +75,5 @@ A dark route that only gains a hop is no sighting either. The three harmless pla
 - A peering has its root only some 15 s after it began, since its first traces go by other ways. Until then the old ties decide.
 - A de-peering's ripples are still six to nine events, and an event inside an AS still takes stale imports for rehashes.
 - A black hole takes 11 to 14 s: a check, like paths, a trace, a second check and a roll call each wait out a silence in turn.
+- Three stories fail on about one seed in ten, with or without these changes: `TestPathsThatGoHomeAreNotTakenForAShiftOnTheirDetour`, `TestAFewSamplesDoNotSpeakForALargeSiteThatIsStillInUse` and `TestFlowsThatAreRehashedBetweenTheOtherWaysAreFound`.
+  Skipping one random draw in `sift` made the first two fail on their usual seeds, so the draw is kept, which mends nothing. Asking for 20 samples in place of 8 in `belief.Estimate` passed the second on five seeds, and was not run at size.

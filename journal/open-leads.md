@@ -41,11 +41,13 @@ Faults that independent models saw while testing format 3, and that have neither
 - Seen once, and not tried again: a spurious "cut off" gap of 8 s.
 
 **Events, in simulation**
+- [Three stories](attribution.md#what-is-left) fail on about one seed in ten. In one, a shift off a detour onto the hop that is the earlier event's site is not shown within a minute.
 - A prober on drawn seed 2219 takes its IPv6 side for cut off. Whether it truly is was not checked.
 - On seed 2 of `TestAHoleBehindAnAddedHopLeavesNoEventOpen`, one path's return is taken for a move, and its true route is still not current 100 s later.
 - A partial return can make two or three events where one would do, or a second round though nothing failed.
 
 **Rations and round trips**, from earlier records, and not reproduced since
+- A firewall that has always refused some silent destinations, but says so only every few seconds, can make a false event.
 - With rationing routers, 2.6% of discovered routes were wrong even with their choices, and UDP gave [one false reroute of 10 paths](rationed-silence.md).
 - On a busy host, an alert called 10 paths slower (11 ms, up from 1) on a detour that adds no delay.
 

@@ -34,6 +34,7 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | The [IGP's topology](hidden-cores.md) and its events | The settings under `igp/`, `Event.Loss`, `EventUpdate.Unseen`, and a second bit beside a ledger's `background` | A topology is refused |
 | A result with no reply [proves no claim](bugs/trace-without-the-move-as-proof.md#silence) | Nothing | It may make a path `changed` |
 | [A split](roots.md) | `Lead.Parted` and `Site.From` in an event, and `Move.From` in a shard's decisions | Events merge, and are never split |
+| [The new border that is an event's root](attribution.md) | `Site.Gained` | Shards take paths that avoid it |
 | Raft's packets [in HTTP/1](cost-of-a-probe.md), with a pulse | Nothing | They go in HTTP/2, since a server of 0.4.0 sends no pulse |
 | [Foreign routes](foreign-routes.md) | `Foreign` in an alert, the settings `bgp/upstreams` and `bgp/targets`, and wants by `target.Alert` | No server is asked for its routes, and none alerts |
 
@@ -52,6 +53,7 @@ Release 0.4.0 passes over each of these, and none is in a log.
 | `Shape` in an order, and `Packets` in a prober's account of itself | A prober of 0.4.0 sends its own packets. `status` says so, and `trace` refuses |
 | `Zones` in a bulletin, and `Like` in a sighting | Each shard searches by its own zones alone, and a slight cell is no site |
 | The call `Routers` | Its routers' updates are [only hints](bgp-as-a-source.md) |
+| `Traced` in a roll | A last router's ration can pass for a black hole |
 | `Listed` in a sighting | One path alone makes no event |
 | `Homeless` in the pool's news | The next failure undoes the way back from a settled one |
 | `Withheld` in a prober's call, and a trail's `Last` | As before |

@@ -25,7 +25,6 @@ var issues = map[string]show{
 	"repair-shown-as-event":     goTest("internal/plan", "TestAThirdWayThatALinksRepairTakesForSecondsIsNoEvent"),
 	"stories-on-lucky-seeds":    goTest("internal/plan", "TestStoriesHoldOnTwentySeeds"),
 	"open-after-repair":         goTest("internal/plan", "TestALinkIsSeenMendedThoughALaterChangeKeepsItsPathsAway"),
-	"last-router-rations":       goTest("internal/plan", "TestALastRouterWhoseRationOneShardUsesUpIsNoEvent"),
 	"rationing-host-goes-dark":  goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":      goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"over-hop-cap":              goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),

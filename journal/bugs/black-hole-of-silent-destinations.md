@@ -40,6 +40,6 @@ Those with a `false_unseen` rose from 11 to 17, and with a repair shown as an ev
 No probe tells those two apart, so a contrast now needs two lost routers, and those holes are missed as before (`TestARehashOfSilentDestinationsOntoAMuteLastRouterIsNoEvent`).
 
 **Still open.** The other path must be in the same shard, so a hole of one vantage point can be missed, or found late and in part. A router with under ten replies to spare passes no contrast.
-And a last router that begins to ration can make a false event in a shard that gets none of its replies, as it could before. A contrast across shards should cure the first and the last. That was not tried.
+A contrast across shards should cure the first. That was not tried. A ration that one shard uses up is [no longer an event](../attribution.md#a-ration-that-one-shard-uses-up).
 
-**Tests.** `internal/plan/silenthole_test.go`, and `silenthole_known_test.go` for what is open.
+**Tests.** `internal/plan/silenthole_test.go`.
