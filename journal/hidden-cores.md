@@ -85,6 +85,7 @@ The scorer needs a truth for hidden moves before the feeds can have the topology
 - `show isis database detail` seemed enough. It names LSPs by hostnames cut to 14 bytes, and neighbours by system ID, so it needs `show isis hostname` too.
 - A router's event first stayed open while any of its links was gone. One dead port after a reboot then hid every later failure there. Now it closes when the router is back, and the links that are still gone are judged afresh.
 - A black hole was first placed by the present topology. Once OSPF had dropped the dead link, that blamed the sound detour. It now goes by the links of the event's time.
+- An event first stayed open while its topology was stale, so its alert fired on after the repair. It now settles as `repair_unseen`. Doing so at once would end events whenever the servers had been down, so the leader waits three minutes from its own first look. That has not run on routers.
 - The topology and its time were logged in one entry, by a guard. A server replaces the guard of every entry, so loads were acknowledged and stored nothing. Only the tests on whole servers saw that.
 
 ## What is left
@@ -93,7 +94,7 @@ The scorer needs a truth for hidden moves before the feeds can have the topology
 - Traffic-engineered tunnels, and OSPF's preference for a way inside one area, are not modelled. Only a visible hop can contradict the inference.
 - A router whose links leave over 4 s apart is several events.
 - If a link drops everything for a while before the IGP notices, its own event lacks the paths that are stored as dark, and calls some others unreachable: 538 of 660 were listed, and 88 called so, in one run. The outage's event has them all. There is no test of this yet.
-- An event stays open while its topology is stale, though the link may be back, and does not say so.
+- An event that ended with a stale topology does not open again when that returns with the link still gone. `topology` lists the link.
 - A fault that shows on some paths and not on others is two events with one cause.
 - At the limits, drawing the map and finding 10,000 ways from 500 routers takes 2 s, once for each topology and server. Nothing was run with 100 million paths.
 - If a lost link makes paths leave the network by another router, they are in the topology's event and in one that probes find.

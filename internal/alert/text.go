@@ -44,6 +44,8 @@ func (a *Alert) summary() string {
 		return fmt.Sprintf("%s is part of event %d, whose alert goes on", head, e.GetMergedInto())
 	case lasted && a.Mended, !lasted && a.relieved():
 		head += " no longer leaves enough paths unreachable for an alert. In all"
+	case show.Unfollowed(e):
+		head += " can no longer be followed. " + show.WhyUnfollowed + ". In all"
 	case show.GivenUp(e):
 		head += " has no paths left to show whether it is over. In all"
 	case e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED:

@@ -10,7 +10,7 @@ import (
 
 // Docket is what the topology says of events. They are all the state that there is, so a new leader only needs another docket.
 type Docket struct {
-	// Map is nil if there is no topology.
+	// Map is nil if there is no topology, or it has long been stale.
 	Map *Map
 	// Openings have yet to get their IDs.
 	Openings []event.Event
@@ -38,6 +38,7 @@ func (d *Docket) Decide(now route.Time, recent []*event.Event, nextID func() eve
 			if status := d.statusOf(e, now); !status.Live() {
 				over := *e
 				over.Status, over.Closed = status, now
+				over.RepairUnseen = status == event.Settled && now.Sub(e.Began) < event.HomeKeptFor
 				changed = append(changed, &over)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/cli/show"
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/server"
 	"changewatch.dev/changewatch/internal/server/servertest"
@@ -92,6 +93,9 @@ func TestAHiddenLinksEventOutlastsEachServerAndDoubtsNoRoute(t *testing.T) {
 	}
 	must(c.Client.SetTopology(ctx, &api.SetTopologyRequest{}))
 	awaitEvents(t, c, "undone  : 200+0, igp true, behind 0", "settled  : 0+200, igp true, behind 0") // the names have gone with it
+	if text := show.Course(must(c.Client.GetEvent(ctx, &api.GetEventRequest{Id: 2})).GetEvent()); !strings.Contains(text, "the fault may last") {
+		t.Errorf("the event that was cut short reads %q", text)
+	}
 }
 
 func TestALossThatProbesSeeIsOneEventAtTheHiddenLink(t *testing.T) {

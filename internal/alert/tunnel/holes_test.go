@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert/host/hosttest"
 	"changewatch.dev/changewatch/internal/alert/impact"
 	"changewatch.dev/changewatch/internal/alert/inventory"
+	"changewatch.dev/changewatch/internal/igp"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -25,6 +26,7 @@ type core struct {
 	paths []*api.Path
 	// current is how many of them have current routes.
 	current int
+	docket  *igp.Docket
 }
 
 // cluster is what the product sees of a core.

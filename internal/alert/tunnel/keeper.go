@@ -18,6 +18,8 @@ const (
 	checkEvery = 10 * time.Second
 	// disagreeFor is how long routes may lag behind a topology, or that behind them.
 	disagreeFor = 20 * time.Second
+	// awaitedFor is how long events wait for a stale topology. It outlasts a speaker's next try to connect to servers that were down.
+	awaitedFor = 3 * time.Minute
 	// mostLooks are the hints of one loss, and speaker sets them apart from an operator's.
 	mostLooks, speaker = 16, 1
 )
@@ -28,6 +30,8 @@ type Keeper struct {
 	// checked is the map that was last held against the routes, at checkedAt. They have disagreed since disagreeing, unless that is zero.
 	checked                *igp.Map
 	checkedAt, disagreeing route.Time
+	// The topology that was given at given has been found stale since staleSince, unless that is zero.
+	given, staleSince route.Time
 	// weighed has the events of the losses that are news. It is nil for one that has moved no path unseen.
 	weighed map[string]*event.Event
 }
@@ -45,6 +49,9 @@ func (k *Keeper) Step(ctx context.Context) error {
 		return err
 	}
 	docket := &igp.Docket{Map: g.Map}
+	if k.abandoned(g) {
+		docket.Map = nil // it cannot say when a link is back
+	}
 	defer k.Host.Submit(docket) // events close even while some shard cannot be asked
 	if err := k.check(ctx, &g); err != nil || g.InForce() == nil {
 		return err
@@ -64,6 +71,16 @@ func (k *Keeper) Step(ctx context.Context) error {
 	}
 	k.weighed = weighed
 	return nil
+}
+
+// abandoned reports whether a topology has been stale for awaitedFor. It counts from this keeper's first look, so that no stop of the servers ends an event.
+func (k *Keeper) abandoned(g inventory.IGP) bool {
+	if !g.Stale(g.Now) {
+		return false
+	} else if k.staleSince == 0 || k.given != g.At {
+		k.given, k.staleSince = g.At, g.Now
+	}
+	return g.Now.Sub(k.staleSince) >= awaitedFor
 }
 
 // leftBehind reports whether a topology that was cleared has an open event or a disagreement.

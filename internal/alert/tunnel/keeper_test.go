@@ -12,9 +12,10 @@ import (
 	"changewatch.dev/changewatch/internal/igp"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
-func (cluster) Submit(*igp.Docket) {}
+func (c cluster) Submit(d *igp.Docket) { c.of.docket = d }
 
 func (c cluster) CountCurrent(_ context.Context, steps route.Crossings) (int, route.Step, error) {
 	return c.of.current, steps[0].Step, nil
@@ -88,6 +89,31 @@ func TestAStaleTopologyIsSetAsideAndShowsNoLinkToHaveLeft(t *testing.T) {
 	c.load(false)
 	if res := c.after(&Keeper{Book: c.Book}, 0); res.GetSetAside() != "" || len(res.GetGone()) > 0 {
 		t.Errorf("the next is %v", res)
+	}
+}
+
+func TestAnEventEndsUnseenOnceItsTopologyHasStayedStale(t *testing.T) {
+	c := newCore(t)
+	c.cutOff(30, 5)
+	c.load(true)
+	c.load(false)
+	k, lost := &Keeper{Book: c.Book}, c.Now
+	c.after(k, 10*time.Second)
+	e := c.docket.Map.Losses(c.Now)[0].Opening(nil, nil)
+	e.Status = event.Open
+	ends := func(d time.Duration) []*event.Event {
+		c.after(k, d)
+		return c.docket.Decide(c.Now, []*event.Event{&e}, func() event.ID { return 2 })
+	}
+	for range 2 { // the servers are down, and then the topology is given again in time
+		c.Now = c.Now.Add(2 * UsualFreshFor)
+		if over := ends(awaitedFor); len(over) > 0 {
+			t.Fatalf("it ends after %s, as %+v", c.Now.Sub(lost), over[0])
+		}
+		c.load(false)
+	}
+	if over := ends(UsualFreshFor + awaitedFor + 2*time.Second); len(over) != 1 || over[0].Status != event.Settled || !over[0].RepairUnseen {
+		t.Errorf("it ends as %+v", over)
 	}
 }
 

@@ -126,7 +126,9 @@ func Course(e *api.Event) string {
 		text = fmt.Sprintf("over after %s, at %s", span(lasted(e)), When(e.GetClosedAt())) + Unmended(e)
 	case api.EventStatus_EVENT_STATUS_SETTLED:
 		text = "not undone since " + When(e.GetBeganAt()) + ", and now taken as normal"
-		if GivenUp(e) {
+		if Unfollowed(e) {
+			text = "began at " + When(e.GetBeganAt()) + ", and was followed until " + When(e.GetClosedAt()) + ". " + WhyUnfollowed
+		} else if GivenUp(e) {
 			text = "began at " + When(e.GetBeganAt()) + ", and had no paths of its own left at " + When(e.GetClosedAt())
 		}
 	default:
@@ -144,6 +146,14 @@ func Unmended(e *api.Event) string {
 		return ""
 	}
 	return " (no repair was seen at its place, so its own fault may last)"
+}
+
+// WhyUnfollowed is what to say of an event that is Unfollowed.
+const WhyUnfollowed = "The topology is stale or no longer knows its links, so the fault may last"
+
+// Unfollowed reports whether an event of the IGP's topology ended since that could no longer tell of its links.
+func Unfollowed(e *api.Event) bool {
+	return e.GetFromIgp() && e.GetStatus() == api.EventStatus_EVENT_STATUS_SETTLED && e.GetRepairUnseen()
 }
 
 // GivenUp reports whether an event settled before its time, since its paths were removed, lost or another event's.
