@@ -93,9 +93,9 @@ The scorer needs a truth for hidden moves before the feeds can have the topology
 - A change of metric moves hidden paths, and `impact` follows it, but it opens no event.
 - Traffic-engineered tunnels, and OSPF's preference for a way inside one area, are not modelled. Only a visible hop can contradict the inference.
 - A router whose links leave over 4 s apart is several events.
-- If a link drops everything for a while before the IGP notices, its own event lacks the paths that are stored as dark, and calls some others unreachable: 538 of 660 were listed, and 88 called so, in one run. The outage's event has them all. There is no test of this yet.
+- If a link drops everything for a while before the IGP notices, its own event lacks the paths that are stored as dark, and calls some others unreachable: 538 of 660 were listed, and 88 called so, in one run, and 492 in another. The outage's event has them all. This is `hidden-link-lacks-dark-paths`, whose test shows only the lack. A fix would count steps and list paths by their routes before the break.
 - An event that ended with a stale topology does not open again when that returns with the link still gone. `topology` lists the link.
-- A fault that shows on some paths and not on others is two events with one cause.
+- A fault that shows on some paths and not on others is two events with one cause (`hidden-fault-two-events`).
 - At the limits, drawing the map and finding 10,000 ways from 500 routers takes 2 s, once for each topology and server. Nothing was run with 100 million paths.
 - If a lost link makes paths leave the network by another router, they are in the topology's event and in one that probes find.
 - `paths --event --through` goes by visible hops alone.

@@ -29,6 +29,9 @@ var issues = map[string]show{
 	"pending-when-starved":      goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"over-hop-cap":              goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 
+	"hidden-link-lacks-dark-paths": goTest("internal/server", "TestAHiddenLinksEventHasThePathsThatWentDarkBeforeTheIGPNoticed"),
+	"hidden-fault-two-events":      goTest("internal/server", "TestAHiddenFaultThatShowsOnSomePathsIsOneEvent"),
+
 	"work-pages-beside-a-change":  incident("shift-with-work", "shift-after-work"),
 	"alert-outlasts-rations":      incident("default-rations-udp", "default-rations"),
 	"some-prefixes-expose-nobody": goTest("internal/server/query", "TestABranchThatDropsSomePrefixesExposesTheOtherPathsToThem"),

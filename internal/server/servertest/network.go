@@ -29,6 +29,8 @@ const (
 type Network struct {
 	// WestDown moves half of all paths.
 	WestDown atomic.Bool
+	// WestDark drops the packets of those paths before West.
+	WestDark atomic.Bool
 	// Orders counts the orders carried out.
 	Orders atomic.Int64
 	// Withheld is what each prober says of the packets that wait in its host.
@@ -56,6 +58,9 @@ func addr(s string) route.Addr { return route.AddrOf(netip.MustParseAddr(s)) }
 func (n *Network) route(dest route.Addr) route.Route {
 	i, core := int(dest[15])-1, east
 	if i%2 == 0 {
+		if n.WestDark.Load() {
+			return route.Route{Hops: []route.Addr{addr("10.0.0.1"), addr("198.51.100.1")}, Stop: route.Dark}
+		}
 		if core = West; n.WestDown.Load() {
 			core = Bypass
 		}
