@@ -28,6 +28,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - With probers of UDP behind Linux's rations, the loss of one address was inferred for all 130 paths behind the break (`default-rations-udp`, 2 runs of 3).
 - With nothing broken, probers of UDP behind Linux's default ICMP limits made a false event in 2 runs of 4. The README has it under `alert-outlasts-rations`, whose test does not play it. It was not traced.
   In one, a single `changed` path drew 111 `inferred_changed`, of 156 paths. The event was shown within a minute, called up to 11 paths unreachable "as in a tunnel", paged under a rule for moved paths, and was still open at 200 s. The other two runs each left one sound path as cut off. The build before this work called 50 to 60 paths cut off, in 2 runs of 2.
+  At `e0e4fe8a`, at a load of about 190 on 32 cores, both of two more runs paged, for about 120 paths of which 1 and 3 were `changed`. One also paged under an outage rule. Whether the load or the later changes to triage made it likelier is not known.
   To play it, start the incidents' provider with `--protocol udp` and the networks 0 to 29, 180 to 189 and 200 to 211. Begin a `Ration` on `p1`, `br1`, `peer`, `tr`, `far`, `cust` and `dst`, and wait 160 s.
 - If a branch drops only some prefixes, other vantage points' paths to those destinations are not exposed. That needs the round's destinations from all shards.
 - A prober of 0.4.0 ignores a row's packets, and coverage does not say so.
