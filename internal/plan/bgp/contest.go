@@ -51,7 +51,7 @@ func (d *dispute) sitesWin() bool {
 
 // naming is the paths that routers have named at one vantage point.
 type naming struct {
-	// all are all of them, believed those whose words are credible and have not been disproved, and owned those of any event.
+	// all are those whose words have not been disproved, believed the credible ones, and owned those of any event.
 	all, believed, owned roaring.Bitmap
 	by                   map[*scene.Footprint]*roaring.Bitmap
 }
@@ -72,7 +72,10 @@ func (p *Listener) name() []naming {
 	namings := make([]naming, len(p.scene.Vantages()))
 	for _, w := range p.words {
 		n := &namings[w.tie.v.Index]
-		if n.all.Add(uint32(w.dest)); !w.credible || w.found == stayed {
+		if w.disproved() {
+			continue
+		}
+		if n.all.Add(uint32(w.dest)); !w.credible {
 			continue
 		}
 		if n.believed.Add(uint32(w.dest)); w.of != nil && w.of.event != nil {

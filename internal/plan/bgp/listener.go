@@ -205,14 +205,19 @@ func (p *Listener) read(now route.Time, t *feed, moves []bestpath.Move) {
 	for i := range moves {
 		m := &moves[i]
 		for _, prefix := range m.Prefixes {
-			for _, d := range p.Atlas.In(prefix) {
-				if p.routedBy(d, prefix) {
-					for _, k := range t.ties {
-						p.note(now.Add(-m.Age), k, d, m)
+			dests := p.Atlas.In(prefix)
+			for _, k := range t.ties {
+				var of *lot
+				if len(dests) >= leastLot {
+					of = &lot{}
+				}
+				for _, d := range dests {
+					if p.routedBy(d, prefix) {
+						p.note(now.Add(-m.Age), k, d, m, of)
 					}
 				}
-				p.Worked(uint64(4 * len(t.ties)))
 			}
+			p.Worked(uint64(4 * len(t.ties) * len(dests)))
 		}
 		if i%64 == 63 {
 			p.Pause()

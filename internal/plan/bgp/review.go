@@ -137,20 +137,28 @@ func (p *Listener) readTraces(w *word) []scene.Former {
 
 // judge has a stratum's paths reported if its probes bear the router out, and picks some more.
 func (p *Listener) judge(now route.Time, s *stratum) {
-	h, v := s.of, s.tie.v
+	h, v, k := s.of, s.tie.v, p.deskOf(s.tie.v)
 	s.forgetEarlyStays()
 	if h.event != nil {
 		a, borne := p.books.ReportOf(h.event).Account(v), s.moved >= s.needed()
 		for _, w := range s.words {
-			if w.credible && (w.found == moved || w.found == untraced && borne) {
-				w.vouchIn(a)
-			} else if !borne && s.stayed >= mostStays {
+			doubted := w.found == untraced && a.WasAtSite(w.dest)
+			switch {
+			case !w.credible:
+			case w.disproved() || doubted || w.found == untraced && !borne && s.stayed >= mostStays:
 				w.vouchIn(nil)
+			case w.found == moved || borne:
+				w.vouchIn(a)
+			}
+			if l := w.lot; w.credible && len(k.spare) < 4*mostQueued && w.mayTrace(now) && (doubted && !w.disproved() || l != nil && l.found == untraced && now >= l.due) {
+				if k.spare = append(k.spare, w); l != nil {
+					l.due = now.Add(leastWait)
+				}
+				p.news += len(s.words)
 			}
 		}
 	}
 	// As many again are asked afterwards, to find the few whose packets do not follow BGP.
-	k := p.deskOf(v)
 	checks, wanted, again := &k.checks, s.needed()-s.moved-s.awaited, mostStays
 	if s.moved >= s.needed() {
 		checks, wanted = &k.spare, wanted+s.needed()
@@ -189,7 +197,8 @@ func (s *stratum) forgetEarlyStays() {
 	}
 	for i := 0; until != 0 && i < len(s.words); i++ {
 		if w := s.words[i]; w.found == stayed && w.credible && w.stayedAt <= until.Add(settle) {
-			w.found, w.stayedAt, s.stayed = untraced, 0, s.stayed-1
+			w.find(untraced)
+			w.stayedAt, s.stayed = 0, s.stayed-1
 		}
 	}
 }

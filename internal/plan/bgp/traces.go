@@ -59,6 +59,7 @@ func (p *Listener) leave(now route.Time, w *word) {
 	v := w.tie.v
 	switch k := p.deskOf(v); {
 	case w.found == stayed && w.tries >= mostTries/3: // it speaks for no other
+	case w.found == untraced && w.disproved():
 	case w.in == nil && len(k.unexplained) < mostQueued && v.Claimed(w.dest) == 0 && w.mayTrace(now):
 		k.unexplained = append(k.unexplained, w)
 	case w.in != nil && len(k.unverified) < mostQueued && !w.in.IsShown(w.dest) && !w.in.BelievesMoved(w.dest) && w.mayTrace(now):
@@ -138,7 +139,8 @@ func (p *Listener) checked(now route.Time, w *word, r route.Route, f *shard.Find
 	w.tried(now)
 	switch p.evidence.Read(r, f) {
 	case evidence.OffRoute:
-		w.found, w.checked = moved, true
+		w.find(moved)
+		w.checked = true
 	case evidence.OnRoute:
 		// A later TTL is asked if the first is silent, and the two ways may have met again by then.
 		if int(f.Result.TTL) == p.tells(w.tie, r, w.from, w.to) {
@@ -153,14 +155,16 @@ func (p *Listener) traced(now route.Time, w *word, ttl int, f *shard.Finding) {
 	switch w.tried(now); {
 	case f == nil || f.Verdict == shard.Late:
 	case f.Change != nil && (ttl == 0 || p.tells(w.tie, f.Change.New, w.from, w.to) == 0): // not some other change on the way
-		w.found, w.checked = moved, false
+		w.find(moved)
+		w.checked = false
 	case !f.Result.Missed.Has(ttl):
 		w.stay(now)
 	}
 }
 
 func (w *word) stay(now route.Time) {
-	w.found, w.stayedAt = stayed, now
+	w.find(stayed)
+	w.stayedAt = now
 	w.vouchIn(nil)
 }
 

@@ -36,6 +36,8 @@ type word struct {
 	void bool
 
 	found finding
+	// lot is set if its prefix has several destinations.
+	lot *lot
 	// checked says that it has had a check, and no trace.
 	checked bool
 	// stayedAt is when it was last found on its old way.
@@ -49,6 +51,28 @@ type word struct {
 	in *report.Account
 }
 
+// lot is the words of one prefix. A static route overrules BGP for a whole prefix, so each lot gets a check, which speaks for the rest.
+type lot struct {
+	// found is the latest, and due is when it may be given a check if it has none.
+	found finding
+	due   route.Time
+}
+
+// leastLot destinations make a lot.
+const leastLot = 4
+
+// disproved reports whether a probe has found the word's path on its old way, or failing that another of its prefix.
+func (w *word) disproved() bool {
+	return w.found == stayed || w.found == untraced && w.lot != nil && w.lot.found == stayed
+}
+
+// find takes in what the path's own probe has shown.
+func (w *word) find(f finding) {
+	if w.found = f; w.lot != nil {
+		w.lot.found = f
+	}
+}
+
 // finding is what the path's own trace has shown.
 type finding uint8
 
@@ -59,7 +83,7 @@ const (
 )
 
 // note takes in a move of one path.
-func (p *Listener) note(at route.Time, k *tie, d routeset.Dest, m *bestpath.Move) {
+func (p *Listener) note(at route.Time, k *tie, d routeset.Dest, m *bestpath.Move, of *lot) {
 	p.news++
 	last := k.latest[d]
 	for w := last; w != nil; w = w.earlier {
@@ -87,7 +111,7 @@ func (p *Listener) note(at route.Time, k *tie, d routeset.Dest, m *bestpath.Move
 		p.forget(last)
 		last = nil
 	}
-	w := &word{tie: k, dest: d, from: &m.From, to: &m.To, first: at, at: at, earlier: last}
+	w := &word{tie: k, dest: d, from: &m.From, to: &m.To, first: at, at: at, earlier: last, lot: of}
 	w.credible = last != nil && last.credible || p.follows(k, r, w.from) || p.follows(k, r, w.to)
 	k.latest[d], p.words = w, append(p.words, w)
 	p.classify(w)

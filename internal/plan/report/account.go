@@ -32,6 +32,8 @@ type Account struct {
 	// vouched are the paths that their routers say have moved, and contested those that only the sites say have.
 	// They put the others down to another event.
 	vouched, contested, others roaring.Bitmap
+	// atSite are those that a probe has found still at one of its sites.
+	atSite roaring.Bitmap
 	// unjudged cross a site whose samples do not speak for them: they came there later, were believed elsewhere, or show nothing beyond it.
 	// Nothing says that they stayed.
 	unjudged roaring.Bitmap

@@ -18,6 +18,15 @@ func (a *Account) Vouch(d routeset.Dest) {
 // Disavow leaves such a path to the sites.
 func (a *Account) Disavow(d routeset.Dest) { a.stale = a.vouched.CheckedRemove(uint32(d)) || a.stale }
 
+// NoteAtSite takes in that a probe has found a path still at a site. That beats a router's word.
+func (a *Account) NoteAtSite(d routeset.Dest) {
+	a.atSite.Add(uint32(d))
+	a.Disavow(d)
+}
+
+// WasAtSite reports whether one has.
+func (a *Account) WasAtSite(d routeset.Dest) bool { return a.atSite.Contains(uint32(d)) }
+
 // Vouches reports whether a path is one.
 func (a *Account) Vouches(d routeset.Dest) bool { return a.vouched.Contains(uint32(d)) }
 

@@ -169,6 +169,7 @@ func (t *Part) record(now route.Time, i int32, at route.Time, m mark, fair bool)
 		if t.TakeOver(t.Dests[i]) {
 			t.Amend()
 		}
+		t.NoteAtSite(t.Dests[i])
 		q.noteStay(now, t, i, at)
 	}
 	if m.open() || was.moved() || was == m {
