@@ -66,6 +66,9 @@ func (p *Listener) findOwners() {
 	for _, r := range p.roots {
 		// Keys come and go as traces are added, so an owner stays until there is another.
 		r.of.event = cmp.Or(r.keyOf(suitors), p.mainTaker(r))
+		if r.of.overdue() {
+			r.of.event = p.originKeyOf(r)
+		}
 		if last := earlier[r.Mark]; r.of.event == nil && last != nil && !last.Over() && p.books.ReportOf(last) != nil {
 			r.of.event = last
 		}
@@ -141,6 +144,26 @@ func (r *root) keyOf(suitors []*suitor) *scene.Footprint {
 		}
 	}
 	return nil
+}
+
+// originKeyOf returns the largest event with a key for one origin that nearly all of a root's words fit.
+func (p *Listener) originKeyOf(r *root) (owner *scene.Footprint) {
+	for _, e := range p.scene.Live() {
+		keys := slices.DeleteFunc(slices.Clone(e.Keys()), func(k cause.Key) bool { return k.Origin == 0 || k.Dest.Answers() })
+		if len(keys) == 0 || e.Wide() || !slices.ContainsFunc(r.of.takers, func(t taker) bool { return t.e == e }) {
+			continue
+		}
+		fit := 0
+		for _, w := range p.words {
+			if w.kind.root == r && slices.ContainsFunc(keys, func(k cause.Key) bool { return k.Origin == p.Atlas.Class(w.dest).Origin && slices.Contains(w.kind.marks, k.Mark) }) {
+				fit++
+			}
+		}
+		if 5*fit > 4*r.of.words && (owner == nil || e.Size() > owner.Size()) {
+			owner = e
+		}
+	}
+	return owner
 }
 
 // mainTaker returns the event that has taken most of a root's traces, or else one that is only a corner of it.
