@@ -53,7 +53,9 @@ func (d *dispute) sitesWin() bool {
 type naming struct {
 	// all are those whose words have not been disproved, believed the credible ones, and owned those of any event.
 	all, believed, owned roaring.Bitmap
-	by                   map[*scene.Footprint]*roaring.Bitmap
+	// disproved are those of an event that have been found in place, or whose prefix has.
+	disproved roaring.Bitmap
+	by        map[*scene.Footprint]*roaring.Bitmap
 }
 
 func (n *naming) add(e *scene.Footprint, d routeset.Dest) {
@@ -73,6 +75,9 @@ func (p *Listener) name() []naming {
 	for _, w := range p.words {
 		n := &namings[w.tie.v.Index]
 		if w.disproved() {
+			if w.of != nil && w.of.event != nil {
+				n.disproved.Add(uint32(w.dest))
+			}
 			continue
 		}
 		if n.all.Add(uint32(w.dest)); !w.credible {
@@ -124,6 +129,9 @@ func (p *Listener) contest(now route.Time, while time.Duration) {
 			}
 			if own := n.by[e]; own != nil {
 				others.AndNot(own)
+			}
+			if n.by[e] != nil {
+				contested = roaring.And(inferred, &n.disproved)
 			}
 			if inferred.AndNot(&n.all); told && p.hasOwnFeed(a.Vantage()) && !inferred.IsEmpty() {
 				p.disputes[a] = cmp.Or(earlier[a], &dispute{})

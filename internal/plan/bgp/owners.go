@@ -155,7 +155,9 @@ func (p *Listener) originKeyOf(r *root) (owner *scene.Footprint) {
 		}
 		fit := 0
 		for _, w := range p.words {
-			if w.kind.root == r && slices.ContainsFunc(keys, func(k cause.Key) bool { return k.Origin == p.Atlas.Class(w.dest).Origin && slices.Contains(w.kind.marks, k.Mark) }) {
+			if w.kind.root == r && slices.ContainsFunc(keys, func(k cause.Key) bool {
+				return k.Origin == p.Atlas.Class(w.dest).Origin && slices.Contains(w.kind.marks, k.Mark)
+			}) {
 				fit++
 			}
 		}

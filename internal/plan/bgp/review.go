@@ -129,7 +129,8 @@ func (p *Listener) readTraces(w *word) []scene.Former {
 		var buf [route.MaxHops + 1]route.Addr
 		w.read = formers[n-1].Left
 		if r, _ := v.Routes.Route(w.dest, buf[:0]); p.arrived(w, r) {
-			w.found, w.checked = moved, false
+			w.find(moved)
+			w.checked = false
 		}
 	}
 	return formers

@@ -115,7 +115,8 @@ func (p *Listener) next(now route.Time, queue *[]*word, urgency pace.Urgency, ch
 		}
 		r := v.Stored(w.dest)
 		if measured, _ := v.Routes.Times(w.dest); measured > w.at.Add(-term.Converging) && p.arrived(w, r) {
-			w.found, w.checked = moved, false
+			w.find(moved)
+			w.checked = false
 			continue
 		}
 		ttl := p.tells(w.tie, r, w.from, w.to)
@@ -157,6 +158,8 @@ func (p *Listener) traced(now route.Time, w *word, ttl int, f *shard.Finding) {
 	case f.Change != nil && (ttl == 0 || p.tells(w.tie, f.Change.New, w.from, w.to) == 0): // not some other change on the way
 		w.find(moved)
 		w.checked = false
+	case p.arrived(w, w.tie.v.Stored(w.dest)): // other work has traced it meanwhile
+		w.find(moved)
 	case !f.Result.Missed.Has(ttl):
 		w.stay(now)
 	}
