@@ -92,3 +92,29 @@ The unaccounted paths may be the scorer's old fault, or changes left pending, wh
 ## With a cheaper planner and its new loop
 
 The question for separate machines: on three fresh seeds, how many events do three servers of 8 cores reach, beside `aa9754b6`, and where does their time go now? Each run takes seven machines.
+
+`bad-day.yaml` ran in four parts, with both builds at the same time on different machines. The later one is `fdaf7e80` less its last small changes. Recall and precision are summed over the parts, at 120 s, and `reach_s` is the last part's.
+
+| Seeds 67011, 67012, 67013 | `aa9754b6` | Later |
+|---|---|---|
+| Reached, of 5 | 2, 2, 2 | **3, 3, 4** |
+| `link`: `reach_s` | 7, 3, 9 | 3, **26**, 3 |
+| `depeer` | -, -, - | 63, - (precision 0.90), 32 |
+| `shift`: recall; `reach_s` | 0.00, 0.22, 0.89 | 0.76, 1.00, 1.00; -, 90, 82 |
+| `peering`: recall | 0.73, 0.65, 0.71 | 0.93, **0**, 0.73 |
+| `hole`: `reach_s` | 48, 60, 106 | 20, 29, 37 |
+| Undos that were seen, of 15 | 4, and one in part | 9 |
+| `unaccounted_paths`, in the worst part | 431,043, 0, 621,331 | 0, 0, **26** |
+| `false_events`; `repair_events` | 0, 1, 2; none | none; 0, **1**, 0 |
+| p99 of reads, ms | 1,299, 379, 1,238 | **4,385, 2,444**, 326 |
+| `longest_pause_s` | 5.8, 2.1, 13.3 | **15.9**, 3.0, 1.2 |
+| The busiest server's cores; GiB | 5.7, 5.2, 5.1; 8.2, 8.4, 9.5 | 6.0, 5.7, 5.6; **12.4**, 9.7, 8.5 |
+
+The host withheld 58% and 43% of one server in the later build's first two runs, and at most 14% in any other. A simulator replied late in one run of the later build and two of the earlier, so strictly those do not count.
+
+- **No new peering was reached.** On 67012 it lies at one vantage point and never had an event of its own, while the de-peering's precision there fell to 0.26. On 67013 it had stopped at 73% by 45 s, with five duplicates.
+- **The 26 paths** were `pending` past their deadline in one of that peering's events, on servers that were keeping up. That breaks the fourth promise, and was not traced.
+- **Verifying** reached 0.18, 0.41 and 0.75 of the link by 120 s, against 0.14, 0.21 and 0.32.
+
+Earlier runs of builds in between, on seeds that we had tuned to, reached 3 of 5 on 66002, 66001 and 62001, and 4 on seed 6.
+`table.py` had said five for 66002. It counts wrong paths only at the vantage points that an event did move, so its precision flatters. Use the parts' own scores.

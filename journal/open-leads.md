@@ -3,6 +3,7 @@
 Faults that independent models saw while testing format 3, and that have neither a fix nor a test in `knownissues`. Delete a line when it gets either.
 
 **Promises**
+- On real servers, `bad-day.yaml` with seed 67013 [had 26 paths pending past the deadline](full-size-runs.md#with-a-cheaper-planner-and-its-new-loop). Seeds 66001 and 67012 each showed a repair as an event.
 - Planners still fill their cores in `bad-day.yaml`. When they were [three times too slow](planner-loop.md), changes stayed `pending` for over 30 s, which `unaccounted_paths` counts. Nothing sheds optional work when a planner falls behind, so a slower server could do that again.
 - `faults.yaml` with seed 4 ends with one of `late_closings`, for a repair 2 s before all servers are killed. That was on starved cores, with `aa9754b6` too.
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
@@ -19,7 +20,13 @@ Faults that independent models saw while testing format 3, and that have neither
 - On Linux routers, an outage of 10,896 paths was routed round after 15 s. Its alert had no update for 200 s, and 2,329 of its paths made a second event.
 - A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`.
 
+**Routers' feeds**
+- With `feeds: own`, [simulated runs](bgp-as-a-source.md) had small false events of stale imports, a false proof, and second events for links that flap between ASes. With `home`, fewer events were reached than with none.
+- Three faults that Linux routers showed in finding paths by BGP are mended, but have no test.
+- A hidden link that flapped every 10 s opened three alerts, where the manual promises two at most (1 run of 2).
+
 **Alerts**
+- Discovery's estimate of the time left was 2.7 times too long, on a discovery of 80 s.
 - A foreign route's target can go dark when the route is withdrawn, and stays for about a minute if BMP reconnects then. It is not counted as cut off, but by reading, with eight vantage points or more its paths could still make an event that pages.
 - After a relapse, an alert was still open 120 s after the repair in 2 runs of 5. That may be the longer hold after a lull.
 - An outage on a path that went straight from a reroute into a hole named a link that does not exist (once).

@@ -24,7 +24,7 @@ So the planner was three times too slow, and the loop turned that into wrong ans
 | `aa9754b6` | not measured | not measured | 1 of 5 reached, 127,117 paths unaccounted for |
 | Orders in slices of 10 ms, alone | 8.3 s | 3.1 s | **Worse:** none reached, a pause of 34 s, 26,335 unaccounted for |
 | And no seats, turns of 10 ms on half of the cores, and the first savings in the search and in new routes | 1.15 s | 4.5 s | The audit did not finish. Reads took up to 26 s |
-| And all that follows, with more savings in the search, on seven machines | 0.17 to 0.5 s | 0.3 to 1.0 s | 5 of 5 reached, and no wrong answer |
+| And all that follows, with more savings in the search, on seven machines | 0.17 to 0.5 s | 0.3 to 1.0 s | All five found, and no wrong answer. Two had a precision of 0.98, so 3 were reached |
 
 The first three rows had one machine of 32 cores for servers and load, and the second and third a slower one than the first. The last row also has cheaper messages. So the rows show what went wrong, and do not give each change's gain.
 

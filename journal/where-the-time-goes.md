@@ -6,6 +6,30 @@ Their network is a tunnel that takes about a core of each, and machines of one r
 
 **In short:** events wait for the planner's choice of probes, and reads wait for cores. Neither waits for disks, the network or the hop cap.
 
+## After the planner was made cheaper
+
+This is one run of seed 67013, [with the later build and the method of these runs](full-size-runs.md#with-a-cheaper-planner-and-its-new-loop). [All its figures](where-the-time-goes/seed-67013.txt) are kept. The sections after this one are of `d2581d1a`, and explain the terms.
+The limits were not counted again for this seed, so those given are the ranges of the two seeds below.
+
+| Event; vantage points | Detected; limit | Reported a path: half / 90% / last | Found 99% | Reached; limit | Verified at 120 s | Saw the undo |
+|---|---|---|---|---|---|---|
+| link; 270 | 2.0; 0.2 | 2.8 / 3.3 / 7.6 | 2.8 / 3.5 / 7.6 | 3.3; 1.2 | 75% | 12 / 13 / 13 |
+| depeer; 400 | 5.2; 0.7 to 1.4 | 5.4 / 6.5 / 13 | 10 / 15 / 17 | 32; 0.7 to 1.4 | 14% | – |
+| shift; 6 | 10; 0.5 to 1.7 | 11 / 20 / 20 | 25 / 82 / 82 | 82; 0.5 to 16 | 7% | 15 / 16 / 16 |
+| peering; 399 | 6.5; 0.7 to 5 | 9.3 / 14 / 27 | – / – / – | **73% at 120 s**; 27 to 29 | 36% | – |
+| hole; 65 | 14; 0.2 | 17 / 19 / – | 19 / 28 / – | 37; 0.2 to 16 | 13% | 5.1 / 5.3 / 5.3 |
+
+| From 40 to 135 s | |
+|---|---|
+| A server's time | 58 to 72% computing, 16% in the kernel and sending, 1 to 2% on disk, 11 to 23% idle |
+| Its 5.4 cores | planner and pool 2.2, messages 0.9, reads 0.8, applying 0.7, collector 0.4 |
+| For each probe | about 140 µs, as before. The limit is 9 |
+| Reads: typical; slowest 1% | 47 ms; 326. The limit is 4 |
+| A vantage point's 300 probes a second | watch 142, routes 47, verifying 42, reach 40, triage 17 |
+
+**The last were last** because they had more work: two vantage points have most of the shift. The peering has only 200 paths at each, and stalls with budget to spare, so the planner does not know which it lacks.
+Servers are busy, and not waiting. Cheaper messages and a cheaper search have paid for the search's further work, and no more.
+
 ## The table
 
 Times are seconds after the event, or after its undo. *Half / 90% / last* is over the vantage points that have paths in the event, and a dash means that they had not finished when it ended.
