@@ -32,7 +32,7 @@ var issues = map[string]show{
 	"hidden-link-lacks-dark-paths": goTest("internal/server", "TestAHiddenLinksEventHasThePathsThatWentDarkBeforeTheIGPNoticed"),
 	"hidden-fault-two-events":      goTest("internal/server", "TestAHiddenFaultThatShowsOnSomePathsIsOneEvent"),
 
-	"work-pages-beside-a-change":  incident("shift-with-work", "shift-after-work"),
+	"work-pages-beside-a-change":  incident("shift-with-work", "shift-after-work", "shift-with-work", "shift-with-work"), // a race, which one play in seven misses
 	"alert-outlasts-rations":      incident("default-rations-udp", "default-rations"),
 	"some-prefixes-expose-nobody": goTest("internal/server/query", "TestABranchThatDropsSomePrefixesExposesTheOtherPathsToThem"),
 }
