@@ -118,3 +118,26 @@ The host withheld 58% and 43% of one server in the later build's first two runs,
 
 Earlier runs of builds in between, on seeds that we had tuned to, reached 3 of 5 on 66002, 66001 and 62001, and 4 on seed 6.
 `table.py` had said five for 66002. It counts wrong paths only at the vantage points that an event did move, so its precision flatters. Use the parts' own scores.
+
+## Without and with routers' feeds
+
+One idle machine of 32 cores ran `bad-day.yaml` by turns without feeds and with `feeds: own`, over real BMP. The build had the cheaper planner, but lacked the last changes to grouping and three fixes for BGP.
+
+| Seeds 67001, 67002, 67003 | No feeds | `feeds: own` |
+|---|---|---|
+| Reached, of 5 | 2, 3, 4 | 5, **2**, 4 |
+| `link`: `reach_s` | 7.8, 2.8, 9.8 | 10.8, 3.4, 9.3 |
+| `depeer` | - (precision 0.59), 23, 114 | 59, 52, 44 |
+| `shift` | - (recall 0.004), - (0.98), - (precision 0.97) | 74, 121, 45 |
+| `peering` | 120.3, 44, 27 | 71, - (**recall 0.61**), - (precision 0.98) |
+| `hole` | 117, - (0.88), 18 | 73, - (0.85), 18 |
+| Undos that were seen, of 15 | 11 | 13 |
+| `repair_events` | 1, 1 (of 52,049 paths), 0 | 0, 1, 0 |
+| Other wrong answers | 1 `wrong_places` and 1 `false_stays`; none; none | **4 `false_events`** and 1 `false_changed`; none; **4 `false_verified`** and 3 `false_changed` |
+| `duplicates` | 8, 2, 8 | 7, 8, 6 |
+| Most probes a second at one router | 1,954, 1,769, 2,451 | 1,937, 2,329, 1,758 |
+| p99 of reads, ms | 607, 153, 586 | 496, 318, 446 |
+| A server's cores; its peak GiB | 5.0, 5.1, 5.1; **15.7**, 9.5, 9.4 | 5.2, 5.1, 5.3; 13.0, 9.8, 10.4 |
+
+No run had unaccounted paths, but five of six had some wrong answer. Feeds help shifts and de-peerings. They did not help new peerings, and they add false events, so the aim that nothing gets worse is not met.
+With the seeds above, the build reached 19 of 30 without feeds. Reads are slower than the 118 to 137 ms of `aa9754b6` on such a machine, when its planners had fewer cores and found less.

@@ -3,7 +3,9 @@
 Faults that independent models saw while testing format 3, and that have neither a fix nor a test in `knownissues`. Delete a line when it gets either.
 
 **Promises**
-- On real servers, `bad-day.yaml` with seed 67013 [had 26 paths pending past the deadline](full-size-runs.md#with-a-cheaper-planner-and-its-new-loop). Seeds 66001 and 67012 each showed a repair as an event.
+- On real servers, `bad-day.yaml` with seed 67013 [had 26 paths pending past the deadline](full-size-runs.md#with-a-cheaper-planner-and-its-new-loop). Seeds 66001, 67001, 67002 and 67012 each showed a repair as an event, of up to 52,049 paths.
+- **A missed page.** On five servers, a black hole of 1,440 paths came back 29 s after its round had closed, as one server was cut off one way for 5 s. It lasted 25 s, and got no round or alert. Three of its nine dark traces were given to the closed round, and five were ruled corrections.
+  Its paths stayed presumed back for 18 s of that. This was one run, at `e0e4fe8a`. At `2e7f8d2f` the same seed opened a second round after 13 s.
 - Planners still fill their cores in `bad-day.yaml`. When they were [three times too slow](planner-loop.md), changes stayed `pending` for over 30 s, which `unaccounted_paths` counts. Nothing sheds optional work when a planner falls behind, so a slower server could do that again.
 - `faults.yaml` with seed 4 ends with one of `late_closings`, for a repair 2 s before all servers are killed. That was on starved cores, with `aa9754b6` too.
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
@@ -21,7 +23,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`.
 
 **Routers' feeds**
-- With `feeds: own`, [simulated runs](bgp-as-a-source.md) had small false events of stale imports, a false proof, and second events for links that flap between ASes. With `home`, fewer events were reached than with none.
+- With `feeds: own`, [real servers](full-size-runs.md#without-and-with-routers-feeds) had 4 false events on one seed, and 4 false proofs on another. [Simulated runs](bgp-as-a-source.md) had small false events of stale imports, a false proof, and second events for links that flap between ASes. With `home`, fewer events were reached than with none.
 - Three faults that Linux routers showed in finding paths by BGP are mended, but have no test.
 - A hidden link that flapped every 10 s opened three alerts, where the manual promises two at most (1 run of 2).
 
