@@ -4280,6 +4280,12 @@ components:
             $ref: '#/components/schemas/changewatch.v1.TopologyLink'
           title: links
           description: Those that both routers confirm. A LAN has one for each pair of its routers.
+        areas:
+          type: array
+          items:
+            type: string
+          title: areas
+          description: The OSPF areas that it was read from, if known. It is refused if it names some, and lacks one that the one before named.
       title: Topology
       additionalProperties: false
       description: 'Topology is the operator''s own network, as OSPF or IS-IS has it: 5,000 routers and 20,000 links at most.'

@@ -28,7 +28,9 @@ type Topology struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Routers []*TopologyRouter      `protobuf:"bytes,1,rep,name=routers,proto3" json:"routers,omitempty"`
 	// Those that both routers confirm. A LAN has one for each pair of its routers.
-	Links         []*TopologyLink `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	Links []*TopologyLink `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	// The OSPF areas that it was read from, if known. It is refused if it names some, and lacks one that the one before named.
+	Areas         []string `protobuf:"bytes,3,rep,name=areas,proto3" json:"areas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +75,13 @@ func (x *Topology) GetRouters() []*TopologyRouter {
 func (x *Topology) GetLinks() []*TopologyLink {
 	if x != nil {
 		return x.Links
+	}
+	return nil
+}
+
+func (x *Topology) GetAreas() []string {
+	if x != nil {
+		return x.Areas
 	}
 	return nil
 }
@@ -498,10 +507,11 @@ var File_changewatch_v1_topology_proto protoreflect.FileDescriptor
 
 const file_changewatch_v1_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x1dchangewatch/v1/topology.proto\x12\x0echangewatch.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"x\n" +
+	"\x1dchangewatch/v1/topology.proto\x12\x0echangewatch.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8e\x01\n" +
 	"\bTopology\x128\n" +
 	"\arouters\x18\x01 \x03(\v2\x1e.changewatch.v1.TopologyRouterR\arouters\x122\n" +
-	"\x05links\x18\x02 \x03(\v2\x1c.changewatch.v1.TopologyLinkR\x05links\"q\n" +
+	"\x05links\x18\x02 \x03(\v2\x1c.changewatch.v1.TopologyLinkR\x05links\x12\x14\n" +
+	"\x05areas\x18\x03 \x03(\tR\x05areas\"q\n" +
 	"\x0eTopologyRouter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +

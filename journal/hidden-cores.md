@@ -47,7 +47,7 @@ A link counts while both its routers list it. These do not make one leave:
 |---|---|
 | A dump that is cut short | Each LSA says how long it is, IS-IS counts its LSPs, and no router may name a neighbour that the dump lacks. A test cuts real dumps at every line and every seventh byte |
 | A dump with a garbled line | It is refused. At first an unknown line was passed over, and one mark of a pager made a false event of 660 paths. A line that is wholly lost from an IS-IS dump still cannot be noticed |
-| A dump that lacks an area | A missing router counts as dead only if all its neighbours are there |
+| A dump that lacks an area | An OSPF dump is refused, since the topology keeps its areas. Elsewhere a missing router counts as dead only if all its neighbours are there. That alone paged 660 paths for an area of one router. Refusing a border router that shows one area would bar networks in which no router has all; ignoring missing routers would miss one that flushes its LSAs |
 | A session that ends | It withdraws nothing |
 | A session's first table, or the next after one was refused | A speaker may still be filling it, so a link must stay away for 30 s. Ignoring such tables missed a failure during a restart, and believing the second paged for a reflector's refill |
 | A reflector that loses its own source | Under half the links are refused, unless all that went were one router's |
@@ -59,7 +59,7 @@ A link counts while both its routers list it. These do not make one leave:
 
 | Part | Real | Not real |
 |---|---|---|
-| OSPF dumps | FRR 8.4.4's, stored and live: parallel links, a LAN, a failed link, a drained router and a dead one | Other versions, several areas, unnumbered links |
+| OSPF dumps | FRR 8.4.4's, stored and live: parallel links, a LAN, a failed link, a drained router and a dead one. Two areas, live and once, cut between them and from a router of one | Other versions, a real fault in a second area, unnumbered links |
 | IS-IS dumps | FRR 8.4.4's, stored, of the same network, with and without traffic engineering | Two levels, narrow metrics, purges. No incident loads one |
 | BGP-LS | gobgpd 4.12.0 held the session and made every byte: live in `tunnel-bgpls`, and recorded for the tests, which also damage those bytes | Its links were typed in, since FRR 8.4 cannot export them. It shares its codec with ours. No router's own BGP-LS has been read |
 | The tunnel | VXLAN | MPLS, which the kernel lacked. An exit that answers from its port was tested only on the servers' toy network |

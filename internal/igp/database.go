@@ -40,7 +40,7 @@ func (db Database) Node(id string) *Node {
 }
 
 // Topology keeps the links that both sides confirm, as the routers do. It refuses a database of which a part is missing.
-func (db Database) Topology() (Topology, error) {
+func (db Database) Topology(areas ...string) (Topology, error) {
 	halves, ids := db.halves(), slices.Sorted(maps.Keys(db))
 	if err := db.checkWhole(ids, halves); err != nil {
 		return Topology{}, err
@@ -69,7 +69,7 @@ func (db Database) Topology() (Topology, error) {
 			}
 		}
 	}
-	return New(routers, links)
+	return New(routers, links, areas...)
 }
 
 // halves returns the ends that each node has towards each other, from the scope that has most.

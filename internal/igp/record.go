@@ -48,6 +48,10 @@ func (r Record) With(t Topology, by Witness, after, now route.Time) (Record, err
 	if 2*len(t.Links) < len(r.Links) && !atOneRouter(lost) {
 		return r, fmt.Errorf("it has %d links in place of %d, and so is taken to be partial", len(t.Links), len(r.Links))
 	}
+	// A router lists an area that it is in even while all its links there are down.
+	if i := slices.IndexFunc(r.Areas, func(area string) bool { return !slices.Contains(t.Areas, area) }); i >= 0 && len(t.Areas) > 0 {
+		return r, fmt.Errorf("it lacks area %s, which the last had, and so is taken to be partial", r.Areas[i])
+	}
 	next := Record{Topology: t}
 	var back []Departure
 	for _, d := range r.Gone {

@@ -22,6 +22,7 @@ const (
 	// mostParallel links may join two routers.
 	mostParallel = 64
 	longestName  = 64
+	mostAreas    = 1000
 )
 
 // ErrTooLarge refuses a topology.
@@ -70,16 +71,21 @@ func (l Link) compare(o Link) int {
 type Topology struct {
 	Routers []Router `cbor:"1,keyasint"`
 	Links   []Link   `cbor:"2,keyasint"`
+	// Areas are those of OSPF that it was read from, if its source tells. Key 3 is a Record's.
+	Areas []string `cbor:"4,keyasint,omitempty"`
 }
 
-// New checks routers and links, and puts them in order. It keeps both.
-func New(routers []Router, links []Link) (Topology, error) {
+// New checks routers, links and areas, and puts them in order. It keeps them.
+func New(routers []Router, links []Link, areas ...string) (Topology, error) {
 	if len(routers) > MostRouters || len(links) > MostLinks {
 		return Topology{}, ErrTooLarge
 	} else if len(links) == 0 {
 		return Topology{}, errors.New("the topology has no link that both of its routers confirm")
+	} else if len(areas) > mostAreas || slices.ContainsFunc(areas, func(area string) bool { return !printable(area) }) {
+		return Topology{}, fmt.Errorf("a topology may have %d areas, each named in %d printable bytes", mostAreas, longestName)
 	}
-	t := Topology{routers, links}
+	slices.Sort(areas)
+	t := Topology{routers, links, slices.Compact(areas)}
 	slices.SortFunc(routers, func(a, b Router) int { return cmp.Compare(a.ID, b.ID) })
 	for i := range routers {
 		r := &routers[i]

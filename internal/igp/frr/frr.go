@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -41,7 +43,7 @@ func Read(r io.Reader) (igp.Topology, error) {
 	lines.Split(wholeLines)
 	var p parser
 	for n := 1; lines.Scan(); n++ {
-		switch text := strings.TrimSpace(lines.Text()); {
+		switch text := strings.TrimSpace(strings.TrimPrefix(lines.Text(), "\ufeff")); {
 		case strings.Contains(text, "--More--") || strings.ContainsAny(text, "\b\r\x1b"):
 			return igp.Topology{}, fmt.Errorf("line %d has a pager's or a terminal's marks: take the dump with `vtysh -c`, and no terminal", n)
 		case p != nil:
@@ -49,7 +51,7 @@ func Read(r io.Reader) (igp.Topology, error) {
 				return igp.Topology{}, fmt.Errorf("line %d: %w", n, err)
 			}
 		case strings.HasPrefix(text, "OSPF Router with ID"):
-			p = &ospf{db: igp.Database{}}
+			p = &ospf{db: igp.Database{}, areas: map[string]bool{}}
 		case strings.HasPrefix(text, "Level  System ID"), strings.HasPrefix(text, "Area ") && strings.HasSuffix(text, ":"):
 			p = &isis{ids: map[string]string{}}
 		}
@@ -67,6 +69,9 @@ func Read(r io.Reader) (igp.Topology, error) {
 		return igp.Topology{}, err
 	} else if len(db) == 0 {
 		return igp.Topology{}, errUnknown
+	}
+	if o, ok := p.(*ospf); ok {
+		return db.Topology(slices.Collect(maps.Keys(o.areas))...)
 	}
 	return db.Topology()
 }

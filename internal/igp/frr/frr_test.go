@@ -155,3 +155,56 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+// areaOf writes the router LSAs of an area with point-to-point links, such as "12" between routers 1 and 2.
+func areaOf(name string, links ...string) string {
+	text := "Router Link States (Area " + name + ")\n"
+	for _, id := range "1234" {
+		var own []string
+		for _, l := range links {
+			if far := strings.Trim(l, string(id)); far != l {
+				own = append(own, "Link connected to: another Router\n(Link ID) Neighboring Router ID: 203.0.113."+far+
+					"\n(Link Data) Router Interface address: 0.0.0.1\nTOS 0 Metric: 10\n")
+			}
+		}
+		if own != nil {
+			text += fmt.Sprintf("LS age: 1\nLS Type: router-LSA\nLink State ID: 203.0.113.%c\nNumber of Links: %d\n%s", id, len(own), strings.Join(own, ""))
+		}
+	}
+	return text
+}
+
+func TestADumpThatLacksAnAreaOrItsEndIsRefused(t *testing.T) {
+	const head, nets = "OSPF Router with ID (203.0.113.2)\n", "Net Link States (Area 0.0.0.0)\n"
+	backbone := head + areaOf("0.0.0.0", "23", "24", "34")
+	routers := backbone + areaOf("0.0.0.1", "12", "13")
+	whole, err := Read(strings.NewReader(routers + head + nets))
+	if err != nil {
+		t.Fatal(err)
+	}
+	load := func(text string) (igp.Record, error) {
+		next, err := Read(strings.NewReader(text))
+		if err != nil {
+			return igp.Record{}, err
+		}
+		return igp.Record{Topology: whole}.With(next, igp.Dump, 1, 2)
+	}
+	for n := range len(routers) + 1 {
+		if r, err := load(routers[:n]); err == nil {
+			t.Fatalf("cut after %d bytes, it is taken, and %d links have left", n, len(r.Gone))
+		}
+	}
+	if _, err := load(backbone + head + nets); err == nil || !strings.Contains(err.Error(), "lacks area 0.0.0.1,") {
+		t.Errorf("from a router of one area: %v", err)
+	}
+	if r, err := load(backbone + areaOf("0.0.0.1 [Stub]", "12") + head + nets); err != nil || len(r.Gone) != 1 {
+		t.Errorf("with a link down in an area that is now a stub, %v have left: %v", r.Gone, err)
+	}
+}
+
+func TestAByteOrderMarkMayComeBeforeTheHeader(t *testing.T) {
+	got, err := Read(strings.NewReader("\ufeff" + strings.TrimLeft(string(dump(t, "ospf-whole")), " \n")))
+	if err != nil || !reflect.DeepEqual(got, read(t, "ospf-whole")) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}

@@ -20,6 +20,10 @@ type ospf struct {
 	db   igp.Database
 	area string
 	lsa  *lsa
+	// areas are those that have an LSA.
+	areas map[string]bool
+	// second says that the output of the second command has begun, so that the first's is whole.
+	second bool
 }
 
 // lsa is the one that is being read.
@@ -44,7 +48,11 @@ func lan(id string) string { return "LAN " + id }
 func (o *ospf) line(text string) (err error) {
 	key, word := field(text)
 	if _, area, found := strings.Cut(text, "Link States (Area "); found {
-		err, o.area = o.close(), area
+		err = o.close()
+		o.area, _, _ = strings.Cut(strings.TrimSuffix(area, ")"), " ") // a kind, such as [Stub], may follow
+		o.second = o.second || strings.HasPrefix(text, "Net Link States")
+	} else if strings.HasPrefix(text, "OSPF Router with ID") {
+		o.second = true
 	} else if key == "LS age" {
 		if err, o.lsa = o.close(), (&lsa{owed: -1}); err == nil {
 			o.lsa.age, err = number(word)
@@ -126,6 +134,7 @@ func (o *ospf) close() error {
 	if l.LAN {
 		l.id = lan(l.id)
 	}
+	o.areas[o.area] = true
 	n := o.db.Node(l.id)
 	if n.LAN, n.Addrs = l.LAN, append(n.Addrs, l.Addrs...); l.age < maxAge {
 		n.Adjacencies = append(n.Adjacencies, l.Adjacencies...)
@@ -133,4 +142,11 @@ func (o *ospf) close() error {
 	return nil
 }
 
-func (o *ospf) end() (igp.Database, error) { return o.db, o.close() }
+// end cannot tell by missing neighbours that the last of several areas is cut, since its border routers are in the others too.
+func (o *ospf) end() (igp.Database, error) {
+	err := o.close()
+	if err == nil && len(o.areas) > 1 && !o.second {
+		err = fmt.Errorf("%w: give all the text of `%s`", errCut, OSPF)
+	}
+	return o.db, err
+}

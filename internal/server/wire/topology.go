@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/igp"
@@ -11,7 +12,7 @@ import (
 
 // Topology spells one.
 func Topology(t igp.Topology) *api.Topology {
-	out := &api.Topology{}
+	out := &api.Topology{Areas: t.Areas}
 	for _, r := range t.Routers {
 		out.Routers = append(out.Routers, &api.TopologyRouter{Id: r.ID, Name: r.Name, Addresses: Addrs(r.Addrs), NoTransit: r.NoTransit})
 	}
@@ -67,5 +68,5 @@ func ParseTopology(t *api.Topology) (_ igp.Topology, err error) {
 	if err != nil {
 		return igp.Topology{}, err
 	}
-	return igp.New(routers, links)
+	return igp.New(routers, links, slices.Clone(t.GetAreas())...)
 }
