@@ -10,6 +10,7 @@ import (
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/server/limit"
 	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/server/listsync"
 	"changewatch.dev/changewatch/internal/server/query"
@@ -42,7 +43,7 @@ const (
 )
 
 func (s *Server) peerRoutes() {
-	const most = 2 * maxBulkRequest
+	const most = 2 * limit.MaxBulkRequest
 	forwardRead.Handle(s.mux, most, s.Answer)
 	commitCatalog.Handle(s.mux, most, onOffer(s, s.commitCatalogHere))
 	commitShard.Handle(s.mux, most, onOffer(s, s.commitShardHere))

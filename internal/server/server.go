@@ -27,6 +27,7 @@ import (
 	"changewatch.dev/changewatch/internal/server/fit"
 	"changewatch.dev/changewatch/internal/server/jsonlines"
 	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/server/limit"
 	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/server/metrics"
 	"changewatch.dev/changewatch/internal/server/query"
@@ -36,6 +37,9 @@ import (
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/web"
 )
+
+// maxSyncRequest is the bytes of a prober's call, and maxBudget its probes a second. docs/api.md states both.
+const maxSyncRequest, maxBudget = 16 << 20, 100_000
 
 // Server is one member of a cluster. Its methods include the whole public API.
 type Server struct {
@@ -66,7 +70,7 @@ type Server struct {
 	planners chan struct{}
 	// metering keeps the shards' meters, which are all read at once, to one core.
 	metering sync.Mutex
-	limits   limits
+	limits   limit.Limits
 	door     *admit.Door
 	gate     *gate.Gate
 	feeds    *feed.Feeds
@@ -82,7 +86,7 @@ func Open(cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.peerTLS, cfg.Dial), limits: newLimits(), door: admit.New(0)}
+	s := &Server{cfg: cfg, listener: cfg.Listener, mux: http.NewServeMux(), peers: link.New(cfg.peerTLS, cfg.Dial), limits: limit.New(), door: admit.New(0)}
 	s.unstarted = make(chan *leader, replica.MaxShards)
 	s.started = route.TimeOf(time.Now())
 	s.planners = make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2)
@@ -150,8 +154,8 @@ func (s *Server) routes() {
 	json := connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), s.gate.Interceptor(), strict{}, s.door, retryable{}, marks{s.replicas}, room.Interceptor{}, s.namingHolders(), fit.Interceptor{}, s.Interceptor())
 	path, public := api.NewChangewatchHandler(s, interceptors,
-		json, s.limits.option(), connect.WithCompressMinBytes(4<<10))
-	s.mux.Handle(path, s.limits.guard(room.New().Wrap(public)))
+		json, s.limits.Option(), connect.WithCompressMinBytes(4<<10))
+	s.mux.Handle(path, s.limits.Guard(room.New().Wrap(public)))
 	s.gate.Mount(s.mux, json, connect.WithInterceptors(strict{}))
 	s.mux.Handle("GET "+gate.MetricsPath, s.metrics.Handler())
 	s.mux.HandleFunc("GET "+gate.ProfilesPath, pprof.Index)
@@ -166,7 +170,7 @@ func (s *Server) routes() {
 				s.cfg.Advertise, Version(), replica.Protocol, replica.OtherProtocol)
 		}))
 	}
-	link.Leader.Handle(s.mux, maxRequest, s.leaderOf)
+	link.Leader.Handle(s.mux, limit.MaxRequest, s.leaderOf)
 	s.peerRoutes()
 	web.Mount(s.mux)
 	s.mux.HandleFunc("GET /healthz", health(func(context.Context) error { return nil }))
@@ -235,13 +239,13 @@ func (s *Server) Run(ctx context.Context) error {
 
 func httpServer(ctx context.Context, cfg Config, handler http.Handler) *http.Server {
 	web := &http.Server{
-		Handler: droppingStalled(wanted.Handler(jsonlines.Wrap(handler))), ConnContext: wanted.ConnContext, TLSConfig: cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
+		Handler: limit.DroppingStalled(wanted.Handler(jsonlines.Wrap(handler))), ConnContext: wanted.ConnContext, TLSConfig: cfg.listenTLS, HTTP2: replica.HTTP2(), Protocols: new(http.Protocols),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
 	// A reader that pauses answers no pings. Peers and the Go client end a dead connection sooner, from their side.
-	web.HTTP2.SendPingTimeout, web.HTTP2.PingTimeout = stallTimeout, stallTimeout
+	web.HTTP2.SendPingTimeout, web.HTTP2.PingTimeout = limit.StallTimeout, limit.StallTimeout
 	web.Protocols.SetHTTP1(true)
 	web.Protocols.SetHTTP2(true)
 	web.Protocols.SetUnencryptedHTTP2(true)

@@ -2,64 +2,82 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/limit"
 )
 
-func TestTheOldestWatcherOverHTTP1GivesWayToANewStream(t *testing.T) {
+// oneConn is a listener that hands out one connection.
+type oneConn chan net.Conn
+
+func (l oneConn) Accept() (net.Conn, error) {
+	if c, ok := <-l; ok {
+		return c, nil
+	}
+	return nil, net.ErrClosed
+}
+func (oneConn) Close() error   { return nil }
+func (oneConn) Addr() net.Addr { return &net.TCPAddr{} }
+
+// frozen is the connection of a process that is stopped until a time.
+type frozen struct {
+	net.Conn
+	from, until time.Time
+}
+
+func (f frozen) Read(p []byte) (int, error) {
+	if time.Now().After(f.from) {
+		time.Sleep(time.Until(f.until))
+	}
+	return f.Conn.Read(p)
+}
+
+func TestAnHTTP2ReaderMayPauseAsLongAsAnyOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ended := make(chan string, 2*maxStreams)
-		handler := newLimits().guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			if <-r.Context().Done(); errors.Is(context.Cause(r.Context()), errDisplaced) {
-				ended <- r.Host
+		const messages = 80
+		web := httpServer(t.Context(), Config{Log: slog.New(slog.DiscardHandler)}, limit.New().Guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			for range messages {
+				_, _ = w.Write([]byte{'x'})
+				w.(http.Flusher).Flush()
+				time.Sleep(followEvery)
 			}
-		}))
-		open := func(name, procedure string, version int) (served bool) {
-			r, over := httptest.NewRequestWithContext(t.Context(), http.MethodPost, procedure, nil), make(chan struct{}, 1)
-			r.Host, r.ProtoMajor = name, version
-			go func() {
-				handler.ServeHTTP(httptest.NewRecorder(), r)
-				over <- struct{}{}
-			}()
-			synctest.Wait()
-			return len(over) == 0
+		})))
+		defer web.Close()
+		near, far := net.Pipe()
+		listener := make(oneConn, 1)
+		listener <- far
+		close(listener)
+		go func() { _ = web.Serve(listener) }()
+		transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(context.Context, string, string) (net.Conn, error) {
+			return frozen{near, time.Now().Add(time.Second), time.Now().Add(limit.StallTimeout - time.Second)}, nil
+		}}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		defer transport.CloseIdleConnections()
+		res, err := (&http.Client{Transport: transport}).Get("http://server" + api.ChangewatchWatchEventsProcedure)
+		if err != nil {
+			t.Fatal(err)
 		}
-		open("listing", api.ChangewatchStreamPathsProcedure, 1)
-		open("pinged", api.ChangewatchWatchEventsProcedure, 2)
-		open("follower", api.ChangewatchFollowMembershipProcedure, 1)
-		for n := range maxStreams - 3 {
-			open(fmt.Sprint("watcher", n), api.ChangewatchWatchEventsProcedure, 1)
-		}
-		if open("early", api.ChangewatchWatchEventsProcedure, 1) {
-			t.Error("a stream gave way at once")
-		}
-		time.Sleep(stallTimeout)
-		if !open("a", api.ChangewatchWatchEventsProcedure, 1) || !open("b", api.ChangewatchStreamPathsProcedure, 2) {
-			t.Fatal("a new stream was refused")
-		}
-		if got := []string{<-ended, <-ended}; !slices.Equal(got, []string{"follower", "watcher0"}) || len(ended) > 0 {
-			t.Errorf("it ended %v and %d more", got, len(ended))
+		defer res.Body.Close()
+		if got, err := io.ReadAll(res.Body); len(got) != messages || err != nil {
+			t.Errorf("it got %d of %d messages: %v", len(got), messages, err)
 		}
 	})
 }
 
 func TestAStalledRequestIsDroppedWhateverItAsksFor(t *testing.T) {
-	const quietFor = 10 * stallTimeout
+	const quietFor = 10 * limit.StallTimeout
 	for _, c := range []struct {
 		path, body string
 		ends       time.Duration
-	}{{"/reads", "1", stallTimeout}, {"/ignores", "1", stallTimeout}, {"/reads", "12", quietFor}} {
+	}{{"/reads", "1", limit.StallTimeout}, {"/ignores", "1", limit.StallTimeout}, {"/reads", "12", quietFor}} {
 		synctest.Test(t, func(t *testing.T) {
 			web := httpServer(t.Context(), Config{Log: slog.New(slog.DiscardHandler)}, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				if r.URL.Path == "/ignores" {

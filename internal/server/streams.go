@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/limit"
 	"changewatch.dev/changewatch/internal/server/room"
 )
 
@@ -49,8 +50,8 @@ func follow[T any](ctx context.Context, out *connect.ServerStream[T], next func(
 			case <-time.After(followEvery):
 			}
 		}
-		if errors.Is(context.Cause(ctx), errDisplaced) {
-			return errDisplaced
+		if errors.Is(context.Cause(ctx), limit.ErrDisplaced) {
+			return limit.ErrDisplaced
 		}
 		if err != nil {
 			return err

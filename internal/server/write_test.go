@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/server/limit"
 	"changewatch.dev/changewatch/internal/server/wanted"
 )
 
@@ -74,7 +75,7 @@ func TestACallThatEndsBeforeItsTurnIsNotAnsweredWithSuccess(t *testing.T) {
 	cancel()
 	req, res := httptest.NewRequestWithContext(ctx, http.MethodPost, api.ChangewatchSetVantagePointsProcedure, nil), httptest.NewRecorder()
 	req.Header.Set("Content-Type", "application/json")
-	newLimits().guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("it was carried out") })).ServeHTTP(res, req)
+	limit.New().Guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("it was carried out") })).ServeHTTP(res, req)
 	if res.Code != http.StatusServiceUnavailable {
 		t.Errorf("the status is %d", res.Code)
 	}

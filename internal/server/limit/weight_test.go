@@ -1,4 +1,4 @@
-package server
+package limit
 
 import (
 	"bytes"
@@ -44,7 +44,7 @@ func TestAnUploadOfTooManyEntriesIsNotDecoded(t *testing.T) {
 		"compressed": upload("application/grpc", append(binary.BigEndian.AppendUint32([]byte{1}, uint32(packed.Len())), packed.Bytes()...)),
 	} {
 		w := httptest.NewRecorder()
-		newLimits().guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Errorf("%s: it was let in", name) })).ServeHTTP(w, r)
+		New().Guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Errorf("%s: it was let in", name) })).ServeHTTP(w, r)
 		if said := w.Body.String() + w.Result().Trailer.Get("Grpc-Message"); !strings.Contains(said, "too many entries") {
 			t.Errorf("%s: it was told %q", name, said)
 		}
@@ -57,7 +57,7 @@ func TestTheLargestUploadOfRealRecordsIsNotTooHeavy(t *testing.T) {
 		r.Hops, r.Details = append(r.Hops, "10.1.2.3"), append(r.Details, &api.Hop{RttMs: 1.5})
 	}
 	body, err := proto.Marshal(&api.ImportRequest{Records: []*api.Record{{VantagePoint: "a", Destination: "10.1.2.3", Route: r}}})
-	if weight := weigh(upload("application/proto", nil), pieces{body}, maxBulkRequest) * int64(maxBulkRequest/len(body)); weight > maxWeight || err != nil {
+	if weight := weigh(upload("application/proto", nil), pieces{body}, MaxBulkRequest) * int64(MaxBulkRequest/len(body)); weight > maxWeight || err != nil {
 		t.Errorf("it weighs %d: %v", weight, err)
 	}
 }
@@ -67,7 +67,7 @@ func TestUploadsAreAdmittedByTheirWeight(t *testing.T) {
 		var served atomic.Int32
 		var calls sync.WaitGroup
 		finish, third := make(chan struct{}), bytes.Repeat(field(1, nil), maxWeight/objectWeight/3)
-		handler := newLimits().guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		handler := New().Guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 			served.Add(1)
 			<-finish
 		}))

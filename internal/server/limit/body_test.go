@@ -1,4 +1,4 @@
-package server
+package limit
 
 import (
 	"bytes"
@@ -36,14 +36,14 @@ func deflated(message []byte) []byte {
 
 func TestNoMessageReachesTheHandlerUnmeasured(t *testing.T) {
 	first := frame(0, nil)
-	two := slices.Concat(first, frame(1, deflated(make([]byte, maxRequest))))
-	hidden := frame(1, deflated(make([]byte, maxBulkRequest+1)))
+	two := slices.Concat(first, frame(1, deflated(make([]byte, MaxRequest))))
+	hidden := frame(1, deflated(make([]byte, MaxBulkRequest+1)))
 	for _, procedure := range []string{api.ChangewatchImportProcedure, api.ChangewatchUpdateExclusionsProcedure, api.ChangewatchGetRouteProcedure} {
 		for name, body := range map[string][]byte{"a second message": two, "a message too long": hidden} {
 			r := upload("application/grpc", body)
 			r.URL.Path = procedure
 			r.Header.Set("Content-Encoding", "identity")
-			newLimits().guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			New().Guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				if got, err := io.ReadAll(r.Body); len(got) > len(first) || err == nil {
 					t.Errorf("%s: %s was let in", procedure, name)
 				}
@@ -76,7 +76,7 @@ func TestAnUploadWeighsAtLeastWhatItTakesOnceDecoded(t *testing.T) {
 				t.Fatal(err)
 			}
 			r.URL.Path = procedure
-			if takes, weight := liveHeap()-before, weigh(r, pieces{body}, maxBulkRequest); weight < takes {
+			if takes, weight := liveHeap()-before, weigh(r, pieces{body}, MaxBulkRequest); weight < takes {
 				t.Errorf("%s as %s weighs %d and takes %d", procedure, kind, weight, takes)
 			}
 			runtime.KeepAlive(decoded)
@@ -101,7 +101,7 @@ func TestRequestsThatWaitForRoomHoldFewBytes(t *testing.T) {
 		var read atomic.Int64
 		var calls sync.WaitGroup
 		finish, body := make(chan struct{}), strings.Repeat("a", 128<<10)
-		handler := newLimits().guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		handler := New().Guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			<-finish
 			if got, err := io.ReadAll(r.Body); string(got) != body || err != nil {
 				t.Errorf("%d bytes came: %v", len(got), err)

@@ -1,4 +1,4 @@
-package server
+package limit
 
 import (
 	"bufio"
@@ -24,8 +24,8 @@ const (
 	itemWeight   = 32
 	numberWeight = 8
 	// maxWeight is more than the largest upload of real entries has, and brakesWeight than the longest list of prefixes.
-	maxWeight    = 10 * maxBulkRequest
-	brakesWeight = 4 * maxBulkRequest
+	maxWeight    = 10 * MaxBulkRequest
+	brakesWeight = 4 * MaxBulkRequest
 )
 
 var methods = api.File_changewatch_v1_service_proto.Services().ByName("Changewatch").Methods()

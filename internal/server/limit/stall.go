@@ -1,4 +1,4 @@
-package server
+package limit
 
 import (
 	"io"
@@ -9,8 +9,8 @@ import (
 	"changewatch.dev/changewatch/internal/replica"
 )
 
-// droppingStalled drops a client that stops in the middle of a request, whatever it asks for.
-func droppingStalled(next http.Handler) http.Handler {
+// DroppingStalled drops a client that stops in the middle of a request, whatever it asks for.
+func DroppingStalled(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Raft's streams are quiet for long.
 		if r.ContentLength != 0 && !strings.HasPrefix(r.URL.Path, replica.Path) {
@@ -36,7 +36,7 @@ type timedBody struct {
 	ended   bool
 }
 
-func (b *timedBody) extend() { _ = b.control.SetReadDeadline(time.Now().Add(stallTimeout)) } // the read fails too
+func (b *timedBody) extend() { _ = b.control.SetReadDeadline(time.Now().Add(StallTimeout)) } // the read fails too
 
 func (b *timedBody) Read(p []byte) (int, error) {
 	if !b.ended {

@@ -1,4 +1,4 @@
-package server
+package limit
 
 import (
 	"bytes"
@@ -42,7 +42,7 @@ func trickle(handler http.Handler, procedure string, sent []byte, length int64) 
 
 func TestSlowUploadsHoldBackNoOther(t *testing.T) {
 	const exclusions, imports, some = api.ChangewatchUpdateExclusionsProcedure, api.ChangewatchImportProcedure, 65 << 10
-	zeros := make([]byte, maxBulkRequest)
+	zeros := make([]byte, MaxBulkRequest)
 	for name, c := range map[string]struct {
 		procedure  string
 		slow, sent int
@@ -50,14 +50,14 @@ func TestSlowUploadsHoldBackNoOther(t *testing.T) {
 		giveWay    bool
 	}{
 		"of no stated length":         {exclusions, 2 * maxBulk, some, -1, false},
-		"of the greatest length":      {exclusions, 2 * maxBulk, some, maxBulkRequest, false},
-		"that have filled their room": {exclusions, 4, maxBulkRequest - 100, -1, true},
+		"of the greatest length":      {exclusions, 2 * maxBulk, some, MaxBulkRequest, false},
+		"that have filled their room": {exclusions, 4, MaxBulkRequest - 100, -1, true},
 		"of routes":                   {imports, 1, some, -1, false},
 		"that have every slot":        {imports, maxBulk, some, -1, true},
 		"of many calls":               {api.ChangewatchListPathsProcedure, 150, some, -1, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			handler := newLimits().guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
+			handler := New().Guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }))
 			var slow []func() int
 			for range c.slow {
 				slow = append(slow, trickle(handler, c.procedure, zeros[:c.sent], c.length))
@@ -85,8 +85,8 @@ func TestSlowUploadsHoldBackNoOther(t *testing.T) {
 
 func TestARefusedSyncDropsNoUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newLimits()
-		finish := trickle(l.guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})), api.ChangewatchImportProcedure, []byte{0}, -1)
+		l := New()
+		finish := trickle(l.Guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})), api.ChangewatchImportProcedure, []byte{0}, -1)
 		time.Sleep(2 * lateAfter)
 		syncs := l.classOf(api.ChangewatchSyncDestinationsProcedure)
 		if first, second, status := syncs.enter(), syncs.enter(), finish(); !first || second || status != http.StatusOK {

@@ -1,4 +1,5 @@
-package server
+// Package limit bounds the number, pace and size of the requests that a server takes in, before any is decoded.
+package limit
 
 import (
 	"cmp"
@@ -24,17 +25,16 @@ const (
 	callsPerCore = 2000
 	callBurst    = 64
 
-	maxRequest     = 1 << 20
-	maxBulkRequest = 64 << 20
+	// MaxRequest is the bytes of a call, and MaxBulkRequest those of an upload.
+	MaxRequest     = 1 << 20
+	MaxBulkRequest = 64 << 20
 	// requestsInHand is the bytes of calls, or of streams, that may be in hand. Uploads have room for one of the largest.
-	requestsInHand = 8 * maxRequest
+	requestsInHand = 8 * MaxRequest
 	// brakesInHand is the bytes of pauses and exclusions that may have arrived.
-	brakesInHand   = 4 * maxBulkRequest
-	maxSyncRequest = 16 << 20
-	maxBudget      = 100_000
+	brakesInHand = 4 * MaxBulkRequest
 
-	// stallTimeout is how long a client may take to send its request, or to accept one message.
-	stallTimeout = 30 * time.Second
+	// StallTimeout is how long a client may take to send its request, or to accept one message.
+	StallTimeout = 30 * time.Second
 	// handOver is how long a stream waits for the slot of one that was ended for it.
 	handOver = 5 * time.Second
 )
@@ -74,28 +74,30 @@ func (c *class) enter() bool {
 	}
 }
 
-type limits struct {
+// Limits are those of one server.
+type Limits struct {
 	calls   *class
 	pace    *rate.Limiter
 	classes map[string]*class
 }
 
-func newLimits() limits {
-	calls := newClass("calls", maxCalls, maxRequest)
-	streams := newClass("streams", maxStreams, maxRequest)
-	bulk := newClass("uploads", maxBulk, maxBulkRequest)
-	bulk.arrivals, bulk.decoded = newArrivals(maxBulk*maxRequest), new(newIntake(maxWeight))
-	syncs := newClass("syncs", 1, maxBulkRequest)
+// New returns limits with nothing in hand.
+func New() Limits {
+	calls := newClass("calls", maxCalls, MaxRequest)
+	streams := newClass("streams", maxStreams, MaxRequest)
+	bulk := newClass("uploads", maxBulk, MaxBulkRequest)
+	bulk.arrivals, bulk.decoded = newArrivals(maxBulk*MaxRequest), new(newIntake(maxWeight))
+	syncs := newClass("syncs", 1, MaxBulkRequest)
 	syncs.arrivals, syncs.decoded = bulk.arrivals, bulk.decoded
 	// Stopping probes must work however busy the server is.
-	brakes := newClass("changes to pauses and exclusions", maxCalls, maxBulkRequest)
-	brakes.arrivals, brakes.decoded = newArrivals(brakesInHand-maxBulkRequest), new(newIntake(brakesWeight))
+	brakes := newClass("changes to pauses and exclusions", maxCalls, MaxBulkRequest)
+	brakes.arrivals, brakes.decoded = newArrivals(brakesInHand-MaxBulkRequest), new(newIntake(brakesWeight))
 	pace := rate.NewLimiter(rate.Limit(callsPerCore*runtime.GOMAXPROCS(0)), callBurst)
-	return limits{calls: calls, pace: pace, classes: map[string]*class{
+	return Limits{calls: calls, pace: pace, classes: map[string]*class{
 		api.ChangewatchStreamPathsProcedure:        streams,
 		api.ChangewatchFollowMembershipProcedure:   streams,
 		api.ChangewatchWatchEventsProcedure:        streams,
-		api.ChangewatchBackupProcedure:             newClass("backups", 1, maxRequest),
+		api.ChangewatchBackupProcedure:             newClass("backups", 1, MaxRequest),
 		api.ChangewatchImportProcedure:             bulk,
 		api.ChangewatchUpdateDestinationsProcedure: bulk,
 		api.ChangewatchSetInventoryProcedure:       bulk,
@@ -108,17 +110,17 @@ func newLimits() limits {
 	}}
 }
 
-func (l limits) classOf(procedure string) *class { return cmp.Or(l.classes[procedure], l.calls) }
+func (l Limits) classOf(procedure string) *class { return cmp.Or(l.classes[procedure], l.calls) }
 
-// option holds a compressed request to the same limit as any other.
-func (l limits) option() connect.HandlerOption {
+// Option holds a compressed request to the same limit as any other.
+func (l Limits) Option() connect.HandlerOption {
 	return connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
 		return []connect.HandlerOption{connect.WithReadMaxBytes(int(l.classOf(spec.Procedure).maxBytes))}
 	})
 }
 
-// guard refuses a request that is past a limit, before decoding its body.
-func (l limits) guard(next http.Handler) http.Handler {
+// Guard refuses a request that is past a limit, before decoding its body.
+func (l Limits) Guard(next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		refuse := func(code connect.Code, format string, args ...any) {
@@ -164,7 +166,7 @@ type impatient struct {
 }
 
 func (w *impatient) Write(p []byte) (int, error) {
-	_ = w.control.SetWriteDeadline(time.Now().Add(stallTimeout)) // not every middleware's writer can
+	_ = w.control.SetWriteDeadline(time.Now().Add(StallTimeout)) // not every middleware's writer can
 	return w.ResponseWriter.Write(p)
 }
 
@@ -179,7 +181,7 @@ type impatientBody struct {
 func (b impatientBody) Read(p []byte) (int, error) {
 	// A deadline is set only once it has passed: in HTTP/2, setting one wakes another goroutine.
 	ended := make(chan struct{})
-	stall := time.AfterFunc(stallTimeout, func() {
+	stall := time.AfterFunc(StallTimeout, func() {
 		defer close(ended)
 		b.cut()
 	})
@@ -192,3 +194,11 @@ func (b impatientBody) Read(p []byte) (int, error) {
 }
 
 func (b impatientBody) cut() { _ = b.control.SetReadDeadline(time.Unix(1, 0)) } // not every middleware's writer can
+
+func invalid(format string, args ...any) error {
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(format, args...))
+}
+
+func unavailable(format string, args ...any) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf(format, args...))
+}

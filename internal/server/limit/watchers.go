@@ -1,4 +1,4 @@
-package server
+package limit
 
 import (
 	"container/list"
@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-var errDisplaced = unavailable("this server is at its limit of streams, and has ended its oldest: call again with the last cursor")
+// ErrDisplaced is the cause with which a stream's context ends when it gives way to a newer one.
+var ErrDisplaced = unavailable("this server is at its limit of streams, and has ended its oldest: call again with the last cursor")
 
 // watchers are the live streams over HTTP/1, oldest first. Nothing shows that the client of one has stopped: there are
 // no pings, and its kernel takes in hours of small messages. So an old one gives way to a newcomer, and comes back if it is awake.
@@ -40,9 +41,9 @@ func (ws *watchers) displace() bool {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	oldest := ws.all.Front()
-	if oldest == nil || time.Since(oldest.Value.(watcher).since) < stallTimeout {
+	if oldest == nil || time.Since(oldest.Value.(watcher).since) < StallTimeout {
 		return false
 	}
-	ws.all.Remove(oldest).(watcher).end(errDisplaced)
+	ws.all.Remove(oldest).(watcher).end(ErrDisplaced)
 	return true
 }

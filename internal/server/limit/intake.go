@@ -1,4 +1,4 @@
-package server
+package limit
 
 import (
 	"context"
@@ -88,7 +88,7 @@ func patience(r *http.Request) (context.Context, context.CancelFunc) {
 	if r.ProtoMajor > 1 {
 		return context.WithTimeout(r.Context(), multiplexedWait)
 	}
-	return context.WithTimeout(r.Context(), stallTimeout)
+	return context.WithTimeout(r.Context(), StallTimeout)
 }
 
 // requestSize returns a whole request's size once decompressed, or the class's limit if that is not known.

@@ -1,4 +1,4 @@
-package server
+package limit
 
 import (
 	"bytes"
@@ -29,9 +29,9 @@ func (counting) CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPa
 }
 
 func TestACompressedRequestHasTheLimitOfAnyOther(t *testing.T) {
-	l := newLimits()
-	_, handler := api.NewChangewatchHandler(counting{}, l.option())
-	web := httptest.NewServer(l.guard(handler))
+	l := New()
+	_, handler := api.NewChangewatchHandler(counting{}, l.Option())
+	web := httptest.NewServer(l.Guard(handler))
 	defer web.Close()
 	noise, random := make([]byte, 128<<10), rand.New(rand.NewPCG(1, 1))
 	for i := range noise {
@@ -40,7 +40,7 @@ func TestACompressedRequestHasTheLimitOfAnyOther(t *testing.T) {
 	for _, protocol := range []connect.ClientOption{connect.WithClientOptions(), connect.WithGRPCWeb(), connect.WithHTTPGet()} {
 		c := api.NewChangewatchClient(web.Client(), web.URL, protocol, connect.WithSendGzip(), connect.WithHTTPGetMaxURLSize(8<<10, true))
 		for _, start := range []string{"", string(noise)} {
-			for size, fits := range map[int]bool{maxRequest / 2: true, 2 * maxRequest: false} {
+			for size, fits := range map[int]bool{MaxRequest / 2: true, 2 * MaxRequest: false} {
 				if _, err := c.CountPaths(t.Context(), &api.ListPathsRequest{Through: start + strings.Repeat("a", size)}); (err == nil) != fits {
 					t.Errorf("%d bytes: %v", len(start)+size, err)
 				}
@@ -52,7 +52,7 @@ func TestACompressedRequestHasTheLimitOfAnyOther(t *testing.T) {
 func TestRequestsAreAdmittedByTheirBytes(t *testing.T) {
 	var packed bytes.Buffer
 	packer := gzip.NewWriter(&packed)
-	_, _ = packer.Write(make([]byte, maxRequest))
+	_, _ = packer.Write(make([]byte, MaxRequest))
 	_ = packer.Close()
 	const callers = maxBulk
 	for name, c := range map[string]struct {
@@ -61,18 +61,18 @@ func TestRequestsAreAdmittedByTheirBytes(t *testing.T) {
 		length         int64
 		atOnce         int32
 	}{
-		"the largest uploads":            {api.ChangewatchImportProcedure, "", make([]byte, maxBulkRequest), maxBulkRequest, 1},
+		"the largest uploads":            {api.ChangewatchImportProcedure, "", make([]byte, MaxBulkRequest), MaxBulkRequest, 1},
 		"usual uploads":                  {api.ChangewatchImportProcedure, "", make([]byte, 2<<20), 2 << 20, callers},
-		"long calls of no stated length": {api.ChangewatchCountPathsProcedure, "", make([]byte, maxRequest), -1, requestsInHand / maxRequest},
+		"long calls of no stated length": {api.ChangewatchCountPathsProcedure, "", make([]byte, MaxRequest), -1, requestsInHand / MaxRequest},
 		"calls of no stated length":      {api.ChangewatchCountPathsProcedure, "", make([]byte, 100), -1, callers},
-		"compressed calls":               {api.ChangewatchCountPathsProcedure, "gzip", packed.Bytes(), int64(packed.Len()), requestsInHand / maxRequest},
+		"compressed calls":               {api.ChangewatchCountPathsProcedure, "gzip", packed.Bytes(), int64(packed.Len()), requestsInHand / MaxRequest},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			callers := min(callers, c.atOnce+2)
 			var served atomic.Int32
 			var calls sync.WaitGroup
 			finish := make(chan struct{})
-			handler := newLimits().guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			handler := New().Guard(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 				served.Add(1)
 				<-finish
 				sum := crc32.NewIEEE()
