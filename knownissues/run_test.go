@@ -35,27 +35,37 @@ func TestKnownIssues(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", program, "../cmd/changewatch").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	page, err := os.ReadFile("../README.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, row := range regexp.MustCompile("(?m)^\\| `([^`]+)` \\|").FindAllStringSubmatch(string(page), -1) {
-		if issues[row[1]] == nil {
-			t.Errorf("the README lists %s, which has no test", row[1])
-		}
-	}
+	checkListed(t, "README.md", `\[more\]\(docs/known-issues\.md#([^)]+)\)`)
+	checkListed(t, "docs/known-issues.md", "(?m)^### `?([^`\n]+)")
 	for name, show := range issues {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if !strings.Contains(string(page), "`"+name+"`") {
-				t.Error("the README does not list it")
-			}
 			bug := show(attempt{t, program})
 			if bug == nil {
-				t.Fatal("it no longer shows: make it an ordinary test and take it out of the README, or find a seed that still shows it")
+				t.Fatal("it no longer shows: make it an ordinary test and take it out of the README and docs/known-issues.md, or find a seed that still shows it")
 			}
 			t.Skipf("fails as expected: %v", bug)
 		})
+	}
+}
+
+// checkListed fails unless the page names exactly the issues that have tests. The pattern's group is a name.
+func checkListed(t *testing.T, page, pattern string) {
+	text, err := os.ReadFile("../" + page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	listed := map[string]bool{}
+	for _, entry := range regexp.MustCompile(pattern).FindAllStringSubmatch(string(text), -1) {
+		listed[entry[1]] = true
+		if issues[entry[1]] == nil {
+			t.Errorf("%s lists %s, which has no test", page, entry[1])
+		}
+	}
+	for name := range issues {
+		if !listed[name] {
+			t.Errorf("%s does not list %s", page, name)
+		}
 	}
 }
 
