@@ -116,6 +116,7 @@ def profile() -> None:
         wait_until(since)
         if (left := round(zero + until - time.time())) > 0:
             save(f"cpu-{since:.0f}", get(f"debug/pprof/profile?seconds={left}"))
+            save(f"heap-{until:.0f}", get("debug/pprof/heap"))
 
 
 def trace() -> None:
