@@ -56,6 +56,24 @@ func EachListed(ctx context.Context, list func(context.Context, *api.ListPathsRe
 	}
 }
 
+// Draw lists a sample that should have about size paths. req.OneIn rests on a count, and a young event may have grown
+// a thousandfold since that was read. So it is raised until the sample is not far too large, and then says what each path stands for.
+func Draw(ctx context.Context, list func(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error), req *api.ListPathsRequest, size uint32) (paths []*api.Path, err error) {
+	const excess = 5
+	for req.PageSize = 5000; ; {
+		page, err := list(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		paths, req.PageToken = append(paths, page.GetPaths()...), page.GetNextPageToken()
+		if req.GetPageToken() == "" {
+			return paths, nil
+		} else if len(paths) >= excess*int(size) {
+			paths, req.PageToken, req.OneIn = nil, "", excess*max(req.GetOneIn(), 1)
+		}
+	}
+}
+
 // Reported are the states of the paths that an event is said to have moved.
 var Reported = []api.PathState{api.PathState_PATH_STATE_CHANGED, api.PathState_PATH_STATE_INFERRED_CHANGED}
 

@@ -112,17 +112,17 @@ func (d *Assessor) sampleInTime(ctx context.Context, e *api.Event, filter *api.P
 
 // draw adds to an even sample the paths that were traced as cut off, if it has too few of them to go by.
 func (d *Assessor) draw(ctx context.Context, e *api.Event, filter *api.PathFilter, timed bool) (digest.Sample, []*api.Path, error) {
-	sample, paths, err := d.SampleOf(ctx, e, filter, host.SampleSize, timed)
-	drawn, hits := OneIn(e, host.SampleSize), sample.CutShort()
+	sample, paths, drawn, err := d.evenSample(ctx, e, filter, host.SampleSize, timed)
+	hits := sample.CutShort()
 	if err != nil || drawn <= 1 || hits >= enoughHits {
 		return sample, paths, err
 	}
-	var short []*api.Path
 	// A hit or two may be all that there are.
 	req := &api.ListPathsRequest{
 		EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Filter: filter, Routes: true, OneIn: max((max(hits, 2)-2)*drawn/host.SampleSize, 1),
 	}
-	if err := host.EachListed(ctx, d.Host.ListCutShort, req, func(p *api.Path) { short = append(short, p) }); err != nil {
+	short, err := host.Draw(ctx, d.Host.ListCutShort, req, host.SampleSize)
+	if err != nil {
 		return nil, nil, err
 	}
 	return sample.With(paths, short, req.GetOneIn())
@@ -132,19 +132,23 @@ func OneIn(e *api.Event, size uint32) uint32 { return (e.GetTally().GetReported(
 
 // SampleOf reads round trips only if it is timed, since they are in the paths' histories.
 func (d *Assessor) SampleOf(ctx context.Context, e *api.Event, filter *api.PathFilter, size uint32, timed bool) (digest.Sample, []*api.Path, error) {
-	var paths []*api.Path
-	err := d.EachPath(ctx, &api.ListPathsRequest{
-		EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Filter: filter, Routes: true, Details: timed,
-		OneIn: OneIn(e, size),
-	}, func(p *api.Path) { paths = append(paths, p) })
+	sample, paths, _, err := d.evenSample(ctx, e, filter, size, timed)
+	return sample, paths, err
+}
+
+func (d *Assessor) evenSample(ctx context.Context, e *api.Event, filter *api.PathFilter, size uint32, timed bool) (_ digest.Sample, _ []*api.Path, oneIn uint32, _ error) {
+	req := &api.ListPathsRequest{
+		EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Filter: filter, Routes: true, Details: timed, OneIn: OneIn(e, size),
+	}
+	paths, err := host.Draw(ctx, d.Host.ListPaths, req, size)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
 	sample, err := digest.Read(paths)
 	if err == nil {
 		err = d.outdate(sample, wire.Time(e.GetBeganAt()))
 	}
-	return sample, paths, err
+	return sample, paths, req.GetOneIn(), err
 }
 
 // outdate keeps paths from being called slower than a link that had itself slowed just before they left it.

@@ -2,6 +2,8 @@ package impact
 
 import (
 	"context"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/alert/host/hosttest"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
@@ -63,5 +66,30 @@ func TestAReportUntilTheZeroTimeIsRefused(t *testing.T) {
 	_, err := assessorOf(&hosttest.Lone{Catalog: catalog.New()}).GetSummary(t.Context(), &api.GetSummaryRequest{Until: timestamppb.New(time.Time{})})
 	if connect.CodeOf(err) != connect.CodeInvalidArgument {
 		t.Error(err)
+	}
+}
+
+// grown lists an event of some size, whatever it once counted.
+type grown struct {
+	hosttest.MovedOn
+	size, listed int
+}
+
+func (h *grown) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	from, _ := strconv.Atoi(req.GetPageToken())
+	all := h.size / int(max(req.GetOneIn(), 1))
+	n := min(int(req.GetPageSize()), all-from)
+	res := &api.ListPathsResponse{Paths: slices.Repeat([]*api.Path{{Destination: "203.0.113.1"}}, n)}
+	if h.listed += n; from+n < all {
+		res.NextPageToken = strconv.Itoa(from + n)
+	}
+	return res, nil
+}
+
+func TestTheSampleOfAnEventThatHasGrownSinceItsCountStaysSmall(t *testing.T) {
+	server, young := &grown{size: 500_000}, &api.Event{Id: 1, Tally: &api.Tally{Reported: 1500}}
+	sample, _, err := assessorOf(server).SampleOf(t.Context(), young, nil, host.SampleSize, false)
+	if err != nil || len(sample) < host.SampleSize || len(sample) > 5*host.SampleSize || server.listed > server.size/10 {
+		t.Errorf("a sample of %d paths, after listing %d: %v", len(sample), server.listed, err)
 	}
 }
