@@ -63,7 +63,7 @@ func (t tally) percentile(name string, p int) int {
 	return t[name][len(t[name])*p/100]
 }
 
-// addPaths measures the figures that docs/simulator.md sets beside real ones.
+// addPaths measures the figures that README.md sets beside real ones.
 func (t tally) addPaths(n *Network, paths int) {
 	g, d := n.fabric.(*internet), newDice(1, 0, 0)
 	var own, other trail
@@ -131,7 +131,7 @@ func (t tally) String() (s string) {
 	return s
 }
 
-// BenchmarkFigures prints the figures of docs/simulator.md, over five full-size networks for each placement.
+// BenchmarkFigures prints the figures of README.md, over five full-size networks for each placement.
 func BenchmarkFigures(b *testing.B) {
 	for _, placement := range []scenario.Placement{scenario.Provider, scenario.Internet} {
 		t := tally{}

@@ -104,7 +104,7 @@ func TestEachDestinationHasAPrefixOfItsOwn(t *testing.T) {
 	}
 }
 
-// BenchmarkPolicies prints the figures of docs/simulator.md on split origins and source routing.
+// BenchmarkPolicies prints the figures of README.md on split origins and source routing.
 func BenchmarkPolicies(b *testing.B) {
 	for _, placement := range []scenario.Placement{scenario.Provider, scenario.Internet} {
 		s := scenario.Default()
