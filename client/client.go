@@ -37,8 +37,7 @@ type Options struct {
 type Client struct {
 	api.ChangewatchClient
 	api.AccessClient
-	pool   *pool
-	inJSON api.ChangewatchClient
+	pool *pool
 }
 
 // New returns a client of the servers, each given as host:port. It prefers the first.
@@ -64,7 +63,7 @@ func New(servers []string, opts Options) (*Client, error) {
 func over(p *pool) *Client {
 	// Compression would cost a server more than the answer does.
 	url, options := p.net.URL(p.servers[0], ""), connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(markReads))
-	return &Client{api.NewChangewatchClient(p, url, options), api.NewAccessClient(p, url, options, connect.WithProtoJSON()), p, api.NewChangewatchClient(p, url, options, connect.WithProtoJSON())}
+	return &Client{api.NewChangewatchClient(p, url, options), api.NewAccessClient(p, url, options, connect.WithProtoJSON()), p}
 }
 
 // Close closes idle connections.

@@ -80,9 +80,7 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 		}
 	}
 	r.Origins, r.Third = p.term.Atlas.Origins(), p.term.State.Follows(roster.ThirdVersion)
-	if r.Upgraded = p.term.State.Follows(roster.SecondVersion); !r.Upgraded {
-		r.KeepToFirstVersion()
-	}
+	r.Upgraded = true
 	return &r
 }
 

@@ -56,11 +56,3 @@ func TestALossyLinkIsBlamedThoughTheRoutersBehindItRation(t *testing.T) {
 		t.Errorf("there are %d degradations", len(w.state.Degradations))
 	}
 }
-
-func TestReportsOfTheLastReleaseClearNoLossyLink(t *testing.T) {
-	w := newWorld(t)
-	w.released, w.loss = true, shares{'p': 0.15}
-	if w.run(3); len(w.state.Degradations) != 1 {
-		t.Errorf("there are %d degradations", len(w.state.Degradations))
-	}
-}

@@ -172,6 +172,5 @@ type Report struct {
 	// Anchors keep the next leader from taking a slow link's round trips for usual.
 	Anchors map[route.VP][]Anchor `cbor:"6,keyasint,omitempty"`
 	// Unrationed is, for each of Links, the part of the loss beyond it that was of replies which nobody rations.
-	// Release 0.3.0 gives none.
 	Unrationed []Count `cbor:"7,keyasint,omitempty"`
 }

@@ -28,16 +28,14 @@ var (
 
 // world is one shard that watches a small network. Its faults are by the letter of the hop that a link leads to.
 type world struct {
-	t      *testing.T
-	random *rand.Rand
-	// released makes the reports as release 0.3.0 does.
-	released bool
-	shard    *shard.State
-	catalog  *catalog.State
-	meter    *meter.Meter
-	state    quality.State
-	minute   quality.Minute
-	sheet    *quality.Sheet
+	t       *testing.T
+	random  *rand.Rand
+	shard   *shard.State
+	catalog *catalog.State
+	meter   *meter.Meter
+	state   quality.State
+	minute  quality.Minute
+	sheet   *quality.Sheet
 
 	// delay and loss befall all that crosses a link, and late and rationed only the replies of its router.
 	delay, late    map[byte]time.Duration
@@ -134,9 +132,6 @@ func (w *world) run(minutes int) *world {
 			w.meter.Hear(shard.Saves{save, save})
 		}
 		r := w.meter.Report(stored(w.t, w.state.Ask(0, w.minute)), func(read func(*shard.State)) { read(w.shard) }, func(read func(*catalog.State)) { read(w.catalog) })
-		if w.released {
-			r.Unrationed = nil
-		}
 		w.sheet = w.state.Advance(w.minute, []*quality.Report{stored(w.t, r)})
 		w.state, w.minute = stored(w.t, w.state), w.minute+1
 	}

@@ -4,11 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/netip"
-	"slices"
-	"strings"
-
-	"connectrpc.com/connect"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -29,9 +24,6 @@ func (s *Server) UpdateDestinations(ctx context.Context, req *api.UpdateDestinat
 			return nil, err
 		}
 	}
-	if err := s.refuseAmbiguous(ctx, add, remove); err != nil {
-		return nil, err
-	}
 	var repeats target.Warnings
 	add = target.Distinct(add, &repeats)
 	target.SetApart(add, add)
@@ -44,26 +36,6 @@ func (s *Server) UpdateDestinations(ctx context.Context, req *api.UpdateDestinat
 	}
 	ack.Warnings = append(repeats.Sentences(), ack.Warnings...)
 	return ack, nil
-}
-
-// refuseAmbiguous guards against the command lines of 0.1.0 and 0.2.0, which send a prefix as its first host, and name only their library.
-// If a listed prefix begins with that address and is probed at another, nothing tells which of the two is meant.
-func (s *Server) refuseAmbiguous(ctx context.Context, add, remove []target.Row) (refusal error) {
-	if call, remote := connect.CallInfoForHandlerContext(ctx); !remote || !strings.HasPrefix(call.RequestHeader().Get("User-Agent"), "connect-go/") {
-		return nil
-	}
-	bare := slices.DeleteFunc(slices.Concat(add, remove), func(r target.Row) bool { return !r.Bare })
-	_, err := s.ReadCatalog(ctx, func(c *catalog.State) {
-		for _, r := range bare {
-			for wide := netip.PrefixFrom(r.Prefix.Addr().Prev(), r.Prefix.Bits()-1); wide.Bits() > 0 && wide == wide.Masked(); wide = netip.PrefixFrom(wide.Addr(), wide.Bits()-1) {
-				if its, _ := c.Targets().Of(target.Row{Prefix: wide}); its != r.First() {
-					refusal = refused("%v may stand for %v, which is probed at %v, so nothing was changed: use this release's command line, or send %v for the address itself", r, wide, its, r.Prefix)
-					return
-				}
-			}
-		}
-	})
-	return cmp.Or(err, refusal)
 }
 
 func parseDestinations(list []*api.Destination) ([]target.Row, error) {

@@ -164,7 +164,7 @@ func submit(m *member, t *term, entry any, then onApply) (*replica.Proposal, err
 		return nil, errNotProposed
 	}
 	if e, ok := entry.(*shard.Entry); ok {
-		e.SetVersion(m.all.node.Version())
+		e.Version = m.all.node.Version()
 	}
 	data, err := codec.Marshal(entry)
 	if err != nil {

@@ -22,7 +22,7 @@ import (
 func awaitLease(t *testing.T, line *link.Prober, relayedTo string) {
 	t.Helper()
 	servertest.Await(t, "a lease by way of "+relayedTo, func() bool {
-		reply, err := line.Sync(t.Context(), &probe.SyncRequest{Version: probe.Version, VP: "vp", Process: probe.Process{Nonce: 1}})
+		reply, err := line.Sync(t.Context(), &probe.SyncRequest{Version: probe.Version, Brief: true, VP: "vp", Process: probe.Process{Nonce: 1}})
 		return err == nil && reply.Epoch != 0 && reply.RelayedTo == relayedTo
 	})
 }

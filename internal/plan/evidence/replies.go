@@ -6,7 +6,6 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -67,7 +66,7 @@ func (p *Reader) varies(vp *shard.VantagePoint, hop route.Addr) bool {
 // One may also cease to answer at all. So it takes two, of which the last has answered nobody lately.
 func (p *Reader) SilenceTells(r route.Route, ttl int, at route.Time) bool {
 	const refill = 2 * time.Second
-	if r.Stop != route.Gap || !p.State.Follows(roster.SecondVersion) { // an older pool does not rule out rations
+	if r.Stop != route.Gap {
 		return r.Stop == route.Reached
 	}
 	first := term.Answering(r, ttl)

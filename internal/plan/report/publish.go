@@ -5,7 +5,6 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/spend"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
@@ -22,8 +21,7 @@ type written struct {
 // Publish tells the ledger what has changed. A lead counts once every path that crossed it has a state.
 func (e *Report) Publish(now route.Time, last bool) {
 	followed := max(e.written.leads, 0)
-	u := shard.EventUpdate{ID: e.ID, Round: e.Round, Began: e.Began, Leads: followed}
-	u.Incident = !e.Background && e.p.State.Follows(roster.SecondVersion)
+	u := shard.EventUpdate{ID: e.ID, Round: e.Round, Began: e.Began, Leads: followed, Incident: !e.Background}
 	gathered, missing := e.estimator.Progress()
 	if gathered || last {
 		u.Leads = len(e.Leads)

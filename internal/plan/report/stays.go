@@ -6,7 +6,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/plan/term"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -59,14 +58,8 @@ type batch struct {
 // sweepBatch is how long results are gathered before the ledger is written.
 const sweepBatch = 2 * time.Second
 
-// Sweeps reports whether the shard can list a path as waiting, and yet serve its route as current.
-func (p *Books) Sweeps() bool { return p.State.Follows(roster.SecondVersion) }
-
 // unswept returns the move for paths that nothing suspects, and that wait for a reason.
 func (a *Account) unswept(paths *roaring.Bitmap, reason ledger.State) shard.Move {
-	if !a.e.p.Sweeps() {
-		return shard.Move{VP: a.v.Name, To: ledger.InferredUnchanged, Paths: paths}
-	}
 	return shard.Move{VP: a.v.Name, To: reason, Paths: paths, Unsuspected: true}
 }
 
@@ -109,7 +102,7 @@ func (a *Account) lateStays(moves []shard.Move) []shard.Move {
 		}
 	}
 	late.And(&a.stays.inPlace)
-	if late.AndNot(&a.reported); late.IsEmpty() || !a.e.p.Sweeps() {
+	if late.AndNot(&a.reported); late.IsEmpty() {
 		return moves
 	}
 	return append(moves, a.unswept(late, ledger.Budget))

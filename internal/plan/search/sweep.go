@@ -51,7 +51,7 @@ func (a *canvass) spareLane(now route.Time, weight float64, next spend.NextTask)
 // A sweep that takes seconds waits while paths return, or it would be over just when its results cannot count.
 func (a *canvass) sweeping(now route.Time) bool {
 	return (!a.sweep.due.IsEmpty() || len(a.sweep.begun) > 0) && now.Sub(a.e.Began) >= term.Converging && a.e.Opened != 0 &&
-		!a.v.IsPressed(now) && (!a.v.Roomy() || !a.e.Stirring(now)) && a.e.p.books.Sweeps()
+		!a.v.IsPressed(now) && (!a.v.Roomy() || !a.e.Stirring(now))
 }
 
 func (a *canvass) nextSweep(now route.Time) (spend.Task, bool) {

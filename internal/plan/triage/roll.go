@@ -11,7 +11,6 @@ import (
 	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/prober/probe"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -236,7 +235,7 @@ func (p *Triage) countSample(r *roll, i int, o scene.Path, was route.Route, ttl 
 		} else if o.V.Lone(o.Dest, was.At(ttl)) {
 			got.Lone++
 		}
-		if !answered && p.State.Follows(roster.SecondVersion) {
+		if !answered {
 			got.Silent++
 		}
 		switch {

@@ -8,7 +8,6 @@ import (
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -151,7 +150,7 @@ func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 	}
 	if c.sight && c.Spell().Dark() {
 		c.faint, c.due = !p.evidence.SilenceTells(c.Old, len(c.New.Hops)+1, c.Key.At) && !c.hinted, now.Add(darkWait)
-		c.sight = !c.faint || c.Old.Stop == route.Gap && p.State.Follows(roster.SecondVersion)
+		c.sight = !c.faint || c.Old.Stop == route.Gap
 	}
 	if p.follow(now, c); !c.Stale || c.unsure {
 		p.news = append(p.news, c)

@@ -8,7 +8,6 @@ import (
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/term"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -19,7 +18,7 @@ func (p *Triage) sighting(c *looseChange, z route.Zone) pool.Sighting {
 	if !p.scene.ReportedLately(c.Path) {
 		s.Steady = c.Steady()
 	}
-	if !c.New.Stop.Broken() && p.State.Follows(roster.SecondVersion) {
+	if !c.New.Stop.Broken() {
 		s.Left = c.V.LeftHops(c.Stored, z.Joined())
 	}
 	for _, e := range p.scene.Live() {

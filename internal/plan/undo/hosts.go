@@ -7,7 +7,6 @@ import (
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/term"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -48,7 +47,7 @@ const hostSample = 20
 // PollHosts finds out whose paths an event has, while it forms.
 func (e *Panel) PollHosts(now route.Time) {
 	h := &e.hosting
-	if e.Status != event.Forming || e.Reported() == 0 || now.Sub(h.polled) < time.Second || !e.p.State.Follows(roster.SecondVersion) {
+	if e.Status != event.Forming || e.Reported() == 0 || now.Sub(h.polled) < time.Second {
 		return
 	}
 	was := h.Hosting

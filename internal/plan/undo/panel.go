@@ -8,7 +8,6 @@ import (
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/site"
 	"changewatch.dev/changewatch/internal/plan/term"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -92,7 +91,7 @@ func (e *Panel) SendLooks(now route.Time) {
 func (a *looker) noteLook(now route.Time, t *site.Part, d routeset.Dest, back, cutOff bool) {
 	if back {
 		t.Site.SawBack(now)
-	} else if a.v.Claimed(d) <= 1 && a.e.p.State.Follows(roster.SecondVersion) {
+	} else if a.v.Claimed(d) <= 1 {
 		a.e.noteLaggard(now, t, d)
 		if t.Site.CountAway(); cutOff && a.e.Cuts() {
 			a.e.cutOff = append(a.e.cutOff, t.Site.ID)

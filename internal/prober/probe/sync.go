@@ -97,7 +97,7 @@ type SyncRequest struct {
 	Remembers  bool        `cbor:"40,keyasint,omitempty"`
 	Remembered *Remembered `cbor:"41,keyasint,omitempty"`
 	About      About       `cbor:"42,keyasint,omitzero"`
-	// Brief says that the prober understands SyncReply.Amended and PolicyOutdated.
+	// Brief says that the prober understands SyncReply.Amended and PolicyOutdated, as all do from release 0.4.0 on. No other is served.
 	Brief bool `cbor:"43,keyasint,omitempty"`
 	// Lapsed says that no lease is running, as far as the prober has heard.
 	Lapsed bool `cbor:"44,keyasint,omitempty"`

@@ -20,6 +20,9 @@ func Check(now route.Time, call *probe.SyncRequest) error {
 		return fmt.Errorf("the prober speaks protocol %d and this server speaks %d: run the same release on both",
 			call.Version, probe.Version)
 	}
+	if !call.Brief {
+		return errors.New("the prober is of a release before 0.4.0, which this server does not serve: upgrade it, and it will send the results that it has kept")
+	}
 	if call.VP == "" {
 		return errors.New("the prober names no vantage point")
 	}

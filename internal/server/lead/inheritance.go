@@ -8,7 +8,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// inheritedFor is the least wait for an earlier leader's request. A prober of release 0.3.0 does not say if it takes longer.
+// inheritedFor is the least wait for an earlier leader's orders. A prober names only the traces that take longer.
 const inheritedFor = 4 * time.Second
 
 // inheritance is what a prober was doing for earlier leaders when this one adopted it.

@@ -284,10 +284,11 @@ func TestCheckNamesWhatIsWrong(t *testing.T) {
 	}
 	for want, call := range map[string]probe.SyncRequest{
 		"protocol 7":       {Version: 7, VP: "vp"},
-		"no vantage point": {Version: probe.Version},
-		"out of order":     {Version: probe.Version, VP: "vp", Batches: []probe.Batch{{Epoch: 1, Seq: 2}, {Epoch: 1, Seq: 1}}},
-		"is dated":         {Version: probe.Version, VP: "vp", Batches: results(probe.Result{At: start.Add(time.Hour)})},
-		"malformed":        {Version: probe.Version, VP: "vp", Batches: results(probe.Result{At: start, Trace: &route.Trace{}})},
+		"before 0.4.0":     {Version: probe.Version, VP: "vp"},
+		"no vantage point": {Version: probe.Version, Brief: true},
+		"out of order":     {Version: probe.Version, Brief: true, VP: "vp", Batches: []probe.Batch{{Epoch: 1, Seq: 2}, {Epoch: 1, Seq: 1}}},
+		"is dated":         {Version: probe.Version, Brief: true, VP: "vp", Batches: results(probe.Result{At: start.Add(time.Hour)})},
+		"malformed":        {Version: probe.Version, Brief: true, VP: "vp", Batches: results(probe.Result{At: start, Trace: &route.Trace{}})},
 	} {
 		if err := Check(start, &call); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

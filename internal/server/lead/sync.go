@@ -232,7 +232,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 func (l *Leader) tell(r *probe.SyncReply, policy probe.Policy, call *probe.SyncRequest) {
 	switch granted := call.Epoch != r.Epoch; {
 	case !granted && call.PolicyVersion >= policy.Version:
-	case len(policy.Excluded) <= fewExclusions, !granted && (!call.Brief || call.PolicyVersion == 0):
+	case len(policy.Excluded) <= fewExclusions, !granted && call.PolicyVersion == 0:
 		r.Policy = new(policy)
 	case granted:
 	case call.PolicyVersion < l.tray.news.rules.ExcludedVersion:

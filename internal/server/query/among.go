@@ -12,7 +12,7 @@ import (
 )
 
 // Narrowed returns a Service that lists and counts only the paths which are chosen by their own lapses, and cross a region in place of any hop.
-// Either may be nil. Servers from before the cluster's second version would ignore both.
+// Either may be nil.
 func (s *Service) Narrowed(own *watched.Own, region *border.Region) *Service {
 	narrowed := *s
 	narrowed.own, narrowed.region = own, region

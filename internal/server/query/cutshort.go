@@ -12,7 +12,7 @@ import (
 )
 
 // ListCutShort is ListPaths for those of an event's paths whose own traces found them cut off. It predicts no other path's route,
-// so it is quick however large the event. Servers from before the cluster's second version cannot answer it.
+// so it is quick however large the event.
 func (s *Service) ListCutShort(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
 	narrowed := *s
 	narrowed.cutShort = true

@@ -16,7 +16,6 @@ type trailsQuestion struct {
 }
 
 // ReadTrails returns the traces that some paths had between two times, in any order. until may be zero.
-// Servers from before the cluster's second version cannot answer it.
 func (s *Service) ReadTrails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) (all []route.Trail, err error) {
 	a, byShard := s.begin(ctx), map[int]*trailsQuestion{}
 	for vp, dests := range paths {

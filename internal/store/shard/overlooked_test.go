@@ -3,7 +3,6 @@ package shard
 import (
 	"testing"
 
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
@@ -37,13 +36,4 @@ func TestALocalLeadListsNoOtherVantagePointsImport(t *testing.T) {
 	f.apply(Entry{Now: second(12), Records: []route.Record{record("vp", "A B x", -30), record("other", "A B x", -30)}})
 	f.update(EventUpdate{ID: 1, Round: 1, Began: second(10), Leads: 1, Followed: []event.Lead{{Hop: addr("B"), Only: "vp"}}})
 	f.want(f.Event(1).Counts.Total(), "1")
-}
-
-func TestFollowedLeadsAreNotLoggedBeforeTheSecondVersion(t *testing.T) {
-	for version, want := range map[int]int{roster.FirstVersion: 0, roster.SecondVersion: 1} {
-		e := Entry{Decisions: &Decisions{Events: []EventUpdate{{Followed: []event.Lead{{Hop: addr("B")}}}}}}
-		if e.SetVersion(version); e.Version != version || len(e.Decisions.Events[0].Followed) != want {
-			t.Errorf("version %d logs %d and %+v", version, e.Version, e.Decisions)
-		}
-	}
 }

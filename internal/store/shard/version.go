@@ -13,13 +13,3 @@ func (s *State) adopt(version int) {
 		s.clusterVersion = version
 	}
 }
-
-// SetVersion readies an entry for the log. It drops what a planner could not know to be too new, since an empty shard has no version yet.
-func (e *Entry) SetVersion(version int) {
-	if e.Version = version; version >= roster.SecondVersion || e.Decisions == nil {
-		return
-	}
-	for i := range e.Decisions.Events {
-		e.Decisions.Events[i].Followed = nil
-	}
-}

@@ -19,7 +19,7 @@ import (
 func (c secured) outlive(file string) enrol.Config {
 	line := link.NewProber(c.Addresses[:1], must(c.enrol("ams", file, c.token("first", api.Role_ROLE_JOIN))).Net)
 	servertest.Await(c.t, "a reply", func() bool {
-		return only(line.Sync(c.t.Context(), &probe.SyncRequest{Version: probe.Version, VP: "ams", Process: probe.Process{Nonce: 1}})) == nil
+		return only(line.Sync(c.t.Context(), &probe.SyncRequest{Version: probe.Version, Brief: true, VP: "ams", Process: probe.Process{Nonce: 1}})) == nil
 	})
 	c.Stop(0)
 	return enrol.Config{VP: "ams", File: file, Servers: c.Addresses[:1], Members: line.Members, Log: slog.New(slog.DiscardHandler)}

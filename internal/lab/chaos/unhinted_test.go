@@ -9,11 +9,11 @@ import (
 	"changewatch.dev/changewatch/internal/replica/roster"
 )
 
-// asReleased takes out of a packet what release 0.3.0 does not report.
-func asReleased(p *core.Packet) {
+// withoutHints takes out of a report what only spares a server from finding out for itself.
+func withoutHints(p *core.Packet) {
 	if p.Report != nil {
 		r := *p.Report
-		r.Hears, r.Torn, r.EarlierRuns = nil, nil, nil
+		r.Hears, r.Torn = nil, nil
 		p.Report = &r
 	}
 }
@@ -25,7 +25,7 @@ func TestAShardThatAnotherServerLeadsIsNotLost(t *testing.T) {
 	at := slices.Index(voters, s.leaders(1)[0].server)
 	leaver, deaf := voters[(at+1)%3], voters[(at+2)%3]
 	s.net.censor = func(from, to *server, p *core.Packet) bool {
-		if asReleased(p); to == deaf || !slices.Contains(voters, to) {
+		if withoutHints(p); to == deaf || !slices.Contains(voters, to) {
 			p.Messages = slices.DeleteFunc(slices.Clone(p.Messages), func(m core.Message) bool { return m.Group == 1 })
 		}
 		return !leaver.removed || from != leaver || to != deaf
@@ -47,44 +47,9 @@ func TestAShardThatAnotherServerLeadsIsNotLost(t *testing.T) {
 	s.end()
 }
 
-func TestAWitnessThatTellsNoEarlierRunsVouchesForNoMore(t *testing.T) {
-	for name, c := range map[string]struct {
-		story   func(*steady, *server)
-		vouched bool
-	}{
-		"a clean stop": {func(*steady, *server) {}, true},
-		"a run that was cut short": {func(s *steady, second *server) {
-			second.start()
-			s.cutOff(&cut{inside: []*host{&second.host}, in: true}, time.Second)
-			s.runFor(time.Second / 2)
-			second.seal()
-		}, false},
-		"a sealed disk that has run since": {func(s *steady, second *server) {
-			second.start()
-			s.runFor(5 * time.Second)
-			second.seal()
-			second.disk = second.copies[0]
-		}, false},
-	} {
-		for seed := range uint64(4) {
-			s := newSteady(seed, 3, time.Millisecond)
-			s.net.censor = func(_, _ *server, p *core.Packet) bool { asReleased(p); return true }
-			s.servers[0].crash()
-			s.runFor(4 * time.Second)
-			second := s.servers[1]
-			second.seal()
-			c.story(s, second)
-			second.start()
-			if s.runFor(4 * time.Second); (catalogAt(second).Phase != core.Waiting) != c.vouched {
-				t.Errorf("after %s, the server is %v", name, catalogAt(second).Phase)
-			}
-		}
-	}
-}
-
 func TestATornCopyThatIsNotReportedIsNeverServed(t *testing.T) {
 	s, whole, torn := wholeAndTorn(t)
-	s.net.censor = func(_, _ *server, p *core.Packet) bool { asReleased(p); return true }
+	s.net.censor = func(_, _ *server, p *core.Packet) bool { withoutHints(p); return true }
 	s.wantLost("lost most copies")
 	// The torn server would know better, so another's view decides.
 	leader := s.leaders(roster.Catalog)[0]
