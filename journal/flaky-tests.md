@@ -49,3 +49,18 @@ Three tests of released data each failed once on a busy machine, for want of `ta
 The test now waits while that audit is absent, and then compares it as before.
 
 The first guess was that a new leader audits afresh, and the first change left the audit out. An independent model showed both to be wrong: stopping the process for 2.7 s took the audit away in 6 runs of 6, and it came back the same.
+
+## Scamper's rounds that never agreed
+
+`TestChangewatchAgreesWithScamper` failed on a slow machine, because no two of scamper's rounds agreed for a minute. Both causes were the lab's, and the product's answers were not involved.
+We put the whole lab on one core beside six busy loops, and printed each round. These are the rounds after routing had settled, while the probers ran:
+
+| | Rounds that lacked paths | Rounds with a route cut short |
+|---|---|---|
+| As it was | 19 of 20 | at least 5 |
+| The TCP prober stopped meanwhile | 25 of 32 | none seen |
+| At most 16 traces at once | 0 of 21 | 4 |
+| Both | 0 of 18 | 0 |
+
+Scamper has to use the prober's flow to take the same branches, so it takes a reset that was meant for the prober as the end of its own trace. That was the first guess, and mending it alone changed little.
+The larger loss was of replies, 20 to 40 at a time, and only for TCP. We infer that scamper's packet socket overflowed while it waited for a core. The comparison, its limits and its workload are as before.

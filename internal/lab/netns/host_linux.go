@@ -25,11 +25,13 @@ type Host struct {
 	path    string
 	work    chan func()
 	daemons sync.WaitGroup
+	// started holds the last daemon of each name.
+	started map[string]*os.Process
 }
 
 // NewHost makes a namespace whose daemons log to dir.
 func NewHost(name, dir string) (*Host, error) {
-	h := &Host{name: name, dir: dir, work: make(chan func())}
+	h := &Host{name: name, dir: dir, work: make(chan func()), started: map[string]*os.Process{}}
 	go func() {
 		runtime.LockOSThread() // never unlocked, so the thread ends with the goroutine
 		for f := range h.work {
@@ -94,6 +96,7 @@ func (h *Host) Start(ctx context.Context, name string, args ...string) error {
 	cmd := h.command(ctx, args)
 	cmd.Stdout, cmd.Stderr = log, log
 	if err = h.Do(cmd.Start); err == nil {
+		h.started[name] = cmd.Process
 		h.daemons.Go(func() { _ = cmd.Wait() })
 	}
 	return errors.Join(err, log.Close())

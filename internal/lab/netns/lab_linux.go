@@ -11,11 +11,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
 	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/server/auth"
 )
 
@@ -152,7 +154,7 @@ func (l *lab) play(ctx context.Context, what string, cause func(context.Context)
 	if err := cause(ctx); err != nil {
 		return nil, err
 	}
-	after, err := l.Converged(ctx)
+	after, err := l.settled(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -173,6 +175,21 @@ func (l *lab) play(ctx context.Context, what string, cause func(context.Context)
 		l.say("  events %v report the %d paths that scamper saw move, and no others; old and new routes equal scamper's", events, len(moved))
 	}
 	return after, err
+}
+
+// settled is Converged while the probers run. Scamper has to use their flows, and takes the replies to a
+// prober's TCP probes for its own. So that prober stands still for scamper's rounds, once routing has settled for the rest.
+func (l *lab) settled(ctx context.Context) (Routes, error) {
+	tcp := slices.IndexFunc(l.VPs, func(vp VP) bool { return vp.Protocol == packet.TCP })
+	if _, err := l.converged(ctx, slices.Delete(slices.Clone(l.VPs), tcp, tcp+1)); err != nil {
+		return nil, err
+	}
+	prober := l.VPs[tcp].started["prober"]
+	if err := prober.Signal(syscall.SIGSTOP); err != nil {
+		return nil, err
+	}
+	routes, err := l.Converged(ctx)
+	return routes, errors.Join(err, prober.Signal(syscall.SIGCONT))
 }
 
 func (l *lab) openEvents(ctx context.Context) (ids []uint64, err error) {

@@ -33,16 +33,18 @@ const scamperClass = 32
 const scamperJail = "/var/empty"
 
 // Converged traces every path with scamper until two rounds agree and all arrive.
-func (n *Network) Converged(ctx context.Context) (Routes, error) {
+func (n *Network) Converged(ctx context.Context) (Routes, error) { return n.converged(ctx, n.VPs) }
+
+func (n *Network) converged(ctx context.Context, vps []VP) (Routes, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	var before Routes
 	for {
-		routes, err := n.scamper(ctx)
+		routes, err := n.scamper(ctx, vps)
 		if err != nil {
 			return nil, fmt.Errorf("routing did not converge, and %d paths arrive: %w", len(before), err)
 		}
-		if len(routes) == len(n.VPs)*len(n.Dests) && maps.EqualFunc(routes, before, slices.Equal) {
+		if len(routes) == len(vps)*len(n.Dests) && maps.EqualFunc(routes, before, slices.Equal) {
 			return routes, nil
 		}
 		before = routes
@@ -51,14 +53,14 @@ func (n *Network) Converged(ctx context.Context) (Routes, error) {
 }
 
 // scamper returns the paths that arrive.
-func (n *Network) scamper(ctx context.Context) (Routes, error) {
+func (n *Network) scamper(ctx context.Context, vps []VP) (Routes, error) {
 	// Scamper makes this directory if it is missing, and exits if another scamper has just done so.
 	if err := os.MkdirAll(scamperJail, 0o555); err != nil {
 		return nil, err
 	}
 	var group errgroup.Group
-	each := make([]Routes, len(n.VPs))
-	for i, vp := range n.VPs {
+	each := make([]Routes, len(vps))
+	for i, vp := range vps {
 		group.Go(func() (err error) {
 			each[i], err = vp.scamper(ctx, n.Dests)
 			return err
@@ -85,7 +87,8 @@ func (vp VP) scamper(ctx context.Context, dests []netip.Addr) (Routes, error) {
 	if err := os.WriteFile(vp.file("destinations"), []byte(list.String()), 0o600); err != nil {
 		return nil, err
 	}
-	out, err := vp.Run(ctx, "", "scamper", "-O", "json", "-p", "2000", "-f", vp.file("destinations"),
+	// With all traces under way at once, a scamper that waits for a core loses replies.
+	out, err := vp.Run(ctx, "", "scamper", "-O", "json", "-p", "2000", "-w", "16", "-f", vp.file("destinations"),
 		"-c", fmt.Sprintf("trace -P %s -t %d -w 1 -q 1 -g 1", method, scamperClass))
 	if err != nil {
 		return nil, err
