@@ -16,3 +16,8 @@ and a rolling restart did not get round its servers in time. No test was changed
 The price is that a change to the planner's random stream can need new seeds there.
 
 On a quiet machine of 32 cores with warm caches, the whole run takes 518 s, with five incidents on FRR routers that it did not have before. The two passes by the clock are its critical path, at 204 and 305 s.
+
+## In series again
+
+The suite has since doubled. On a machine that was 1.5 times slower, the first pass by the clock took 660 s beside the computing, and [a test failed](flaky-tests.md#scampers-rounds-that-never-agreed).
+A low priority does not keep a sibling thread, the memory bus or a shared host free. So the passes by the clock now run alone, eight packages at a time, after the lint and the compiling. A steady CI is worth some minutes.
