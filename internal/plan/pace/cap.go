@@ -40,6 +40,8 @@ const (
 	// mostCredit keeps what went unspent between two calls of a prober.
 	mostCredit = 200 * time.Millisecond
 	mostHops   = 8
+	// slightShare is that of one shard among many.
+	slightShare = 1.0 / 32
 )
 
 // Free reports whether a router has room for a probe.
@@ -68,6 +70,7 @@ func (c *Cap) Book(now route.Time, router, hop route.Addr, probes float64) {
 }
 
 // Report returns the loads of the routers that take over a quarter of the shard's Share, if it is time for that.
+// Among many shards a single probe is that much, and most routers get one. It counts only while it holds up the next.
 func (c *Cap) Report(now route.Time) (loads []Load) {
 	span := now.Sub(c.reported)
 	if span < reportEvery {
@@ -75,7 +78,7 @@ func (c *Cap) Report(now route.Time) (loads []Load) {
 	}
 	c.reported = now
 	for router, l := range c.routers {
-		if rate := l.probes / span.Seconds(); rate > c.Limit*c.Share/4 {
+		if rate := l.probes / span.Seconds(); rate > c.Limit*c.Share/4 && (c.Share > slightShare || l.probes > 1 || l.booked > float64(now)) {
 			loads = append(loads, Load{append([]route.Addr{router}, l.hops...), float32(rate)})
 		} else if l.booked < float64(now) {
 			delete(c.routers, router)

@@ -47,6 +47,33 @@ func TestShardsDivideTheCapByWhatTheyNeed(t *testing.T) {
 	}
 }
 
+func TestOneOfManyShardsReportsOnlyTheRoutersThatItKeepsBusy(t *testing.T) {
+	c, quiet, busy := pace.Cap{Limit: 500, Share: 1.0 / 160}, routetest.Addr("A"), routetest.Addr("B")
+	c.Report(dawn)
+	c.Book(dawn, quiet, quiet, 1)
+	c.Book(dawn, busy, busy, 2)
+	if loads := c.Report(dawn.Add(time.Second / 2)); len(loads) != 1 || loads[0].Hops[0] != busy {
+		t.Errorf("it reports %v", loads)
+	}
+}
+
+// BenchmarkLoads is one report by each of 160 shards, of which there are two a second. A fifth of their routers are busy in all.
+func BenchmarkLoads(b *testing.B) {
+	var loads pace.Loads
+	reports := make([][]pace.Load, 160)
+	for shard := range reports {
+		for n := range 500 {
+			router := route.Addr{1, byte(n), byte(n >> 8), byte(shard * min(n%5, 1))}
+			reports[shard] = append(reports[shard], pace.Load{Hops: []route.Addr{router}, Rate: 4})
+		}
+	}
+	for b.Loop() {
+		for shard, report := range reports {
+			loads.Exchange(dawn, shard, report)
+		}
+	}
+}
+
 func TestARouterRestsAfterProbesThatNobodyForesaw(t *testing.T) {
 	c, a := pace.Cap{Limit: 100, Share: 1}, routetest.Addr("A")
 	c.Book(dawn, a, a, 200)
