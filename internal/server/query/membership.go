@@ -23,8 +23,7 @@ import (
 // An update must stay under the 4 MiB that gRPC clients accept, so the shards share updateBytes.
 const (
 	updateBytes = 3 << 20
-	// numberBytes is the most that a destination takes in a numbering, and accountBytes an account besides its sets.
-	numberBytes  = 41
+	// accountBytes is the most that an account takes besides its sets.
 	accountBytes = 256
 	// numbersAtOnce is the most destinations that one update numbers for one shard.
 	numbersAtOnce = 16_384
@@ -214,13 +213,13 @@ var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.Members
 		if !q.Numbered {
 			unnumbered = addrs[q.From.Dests:]
 		}
-		most := min(numbersAtOnce, q.Room/numberBytes+1)
+		most, room := numbersThatFit(unnumbered, q.Room)
 		if res.More = len(unnumbered) > most; res.More {
 			unnumbered, rest = unnumbered[:most], q.Midway
 			return nil
 		}
 		begun := cmp.Or(q.Midway, &midway{Then: shardMark{Version: s.Version(), Book: q.Book}})
-		if deltas, rest, err = r.deltas(s, q, begun, q.Room-len(unnumbered)*numberBytes); rest == nil {
+		if deltas, rest, err = r.deltas(s, q, begun, room); rest == nil {
 			to.Version, to.Book = begun.Then.Version, begun.Then.Book
 		}
 		res.More = rest != nil || begun.Then.Version != s.Version() || begun.Then.Book.Version != q.Book.Version
@@ -239,6 +238,18 @@ var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.Members
 	res.Cursor = token(shardCursor{to, rest, unmerged})
 	return res, nil
 })
+
+// numbersThatFit returns how many destinations go in one update, which is one at least if there are any, and the room that is left.
+func numbersThatFit(dests []route.Addr, room int) (n, left int) {
+	for ; n < min(len(dests), numbersAtOnce) && (n == 0 || room > 0); n++ {
+		if dests[n].IP().Is4() {
+			room -= 2 + len("255.255.255.255")
+		} else {
+			room -= 2 + len("ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff")
+		}
+	}
+	return n, room
+}
 
 // deltas returns the news of the accounts from a place on, as far as there is room, and where that leaves off.
 func (r *read) deltas(s *shard.State, q *membersQuestion, from *midway, room int) (deltas []delta, rest *midway, err error) {
