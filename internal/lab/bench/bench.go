@@ -124,6 +124,16 @@ func (r *run) prepare(ctx context.Context) error {
 		r.Sayf("warning: the servers are not ours, so the scenario's %d faults on servers are left to you", skipped)
 	}
 	r.Net.Revisions() // too slow to be left until the clock runs
+	var err error
+	if r.readers, err = newReaders(r.Stage, r.record); err != nil {
+		return err
+	}
+	unscored := r.Copies()
+	maps.Copy(unscored, r.Others)
+	followed, err := score.Following(ctx, view{r.Client, unscored, r.readers.clients}, r.Net)
+	if err != nil {
+		r.Sayf("warning: events will be followed from part of the way through their numberings: %v", err)
+	}
 	if err := r.Start(ctx); err != nil {
 		return err
 	}
@@ -135,12 +145,7 @@ func (r *run) prepare(ctx context.Context) error {
 	if len(r.ServerProcesses) == 0 {
 		start = wire.Time(status.AsOf).Add(-r.Clock()) // their clocks are not ours
 	}
-	if r.readers, err = newReaders(r.Stage, r.record); err != nil {
-		return err
-	}
-	unscored := r.Copies()
-	maps.Copy(unscored, r.Others)
-	product := auditor{score.Over(view{r.Client, unscored, r.readers.clients}, r.Net), len(r.Net.VPs) + len(r.Others)}
+	product := auditor{followed, len(r.Net.VPs) + len(r.Others)}
 	r.canaries, r.faults = newCanaries(r.Stage), &faultLog{stage: r.Stage}
 	r.scorer = score.New(score.Config{Strategy: status.Strategy, Start: start, Clock: r.Clock, Deaf: r.faults.deaf}, r.Net, product)
 	return nil

@@ -13,6 +13,9 @@ import (
 const (
 	canaryEvery   = 200 * time.Millisecond
 	canaryTimeout = 2 * time.Second
+	// Beyond fewShards, only the parts that run a shard's first canariesEach vantage points read it.
+	// If all did, 40 parts would double the reads of a billion paths.
+	fewShards, canariesEach = 16, 4
 )
 
 // latencies is safe for concurrent use.
@@ -94,8 +97,11 @@ type canaries struct {
 
 func newCanaries(s *stage.Stage) *canaries {
 	c := &canaries{shards: map[int]*pulse{}, paths: map[int]path{}}
+	few := len(slices.Compact(slices.Sorted(slices.Values(s.ShardOf)))) <= fewShards
 	for vp, shard := range s.ShardOf {
-		c.shards[shard], c.paths[shard] = &pulse{}, path{vp: vp}
+		if few || s.PlaceInShard[vp] < canariesEach {
+			c.shards[shard], c.paths[shard] = &pulse{}, path{vp: vp}
+		}
 	}
 	return c
 }

@@ -49,6 +49,9 @@ type overAPI struct {
 	vpOf    map[string]int
 	destOf  map[string]uint32
 	members client.Members
+	// events and changed are what News has yet to tell.
+	events  []Event
+	changed []*api.Account
 
 	mu sync.RWMutex
 	// numberings is by shard.
@@ -63,7 +66,16 @@ type numbering struct {
 }
 
 // Over returns the Product that the public API shows of a simulated network.
-func Over(server API, net *network.Network) Product {
+func Over(server API, net *network.Network) Product { return over(server, net) }
+
+// Following is Over for a client that has been following for some time. A new one must first be sent every shard's
+// numbering of its destinations, which takes a minute in a large cluster.
+func Following(ctx context.Context, server API, net *network.Network) (Product, error) {
+	p := over(server, net)
+	return p, p.catchUp(ctx)
+}
+
+func over(server API, net *network.Network) *overAPI {
 	p := &overAPI{
 		api: server, vps: net.VPs, dests: net.Dests,
 		vpOf: map[string]int{}, destOf: make(map[string]uint32, len(net.Dests)), numberings: map[uint32]*numbering{},
@@ -77,11 +89,9 @@ func Over(server API, net *network.Network) Product {
 	return p
 }
 
-func (p *overAPI) News(ctx context.Context) ([]Event, []Account, error) {
-	var events []Event
-	var changed []*api.Account
-	err := p.follow(ctx, &p.members, &api.MembershipRequest{States: followed}, func(u *api.MembershipUpdate) {
-		changed = append(changed, u.GetAccounts()...)
+func (p *overAPI) catchUp(ctx context.Context) error {
+	return p.follow(ctx, &p.members, &api.MembershipRequest{States: followed}, func(u *api.MembershipUpdate) {
+		p.changed = append(p.changed, u.GetAccounts()...)
 		for _, e := range u.GetEvents() {
 			told := Event{ID: event.ID(e.GetId()), Round: int(e.GetRound()), Status: statuses[e.GetStatus()], Began: timeOf(e.GetBeganAt()), RepairUnseen: e.GetRepairUnseen()}
 			for _, suspect := range e.GetSuspects() {
@@ -94,9 +104,15 @@ func (p *overAPI) News(ctx context.Context) ([]Event, []Account, error) {
 				told.Cause.ASes = append(told.Cause.ASes, route.ASN(as))
 			}
 			told.Cause.Kind, told.Cause.Sure = event.CauseKind(e.GetCause().GetKind()), e.GetCause().GetSure()
-			events = append(events, told)
+			p.events = append(p.events, told)
 		}
 	})
+}
+
+func (p *overAPI) News(ctx context.Context) ([]Event, []Account, error) {
+	err := p.catchUp(ctx)
+	events, changed := p.events, p.changed
+	p.events, p.changed = nil, nil
 	accounts := make([]Account, 0, len(changed))
 	var held []*client.Account
 	for _, a := range changed {

@@ -32,3 +32,20 @@ func TestAnAccountThatComesBeforeItsRoundIsNotToldToClients(t *testing.T) {
 		t.Errorf("the news is %v, %v, %v", events, accounts, err)
 	}
 }
+
+func TestWhatAFollowerHearsBeforeTheRunIsToldAtItsFirstPoll(t *testing.T) {
+	net, err := shift()
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &pages{updates: []*api.MembershipUpdate{{Events: []*api.Event{{Id: 1, Round: 1}}}, {}, {}}}
+	product, err := Following(t.Context(), server, net)
+	if err != nil || len(server.updates) != 2 {
+		t.Fatalf("%d updates are left: %v", len(server.updates), err)
+	}
+	for _, want := range []int{1, 0} {
+		if events, _, err := product.News(t.Context()); len(events) != want || err != nil {
+			t.Errorf("the news is %v, %v; want %d events", events, err, want)
+		}
+	}
+}

@@ -72,6 +72,8 @@ type Stage struct {
 	Others map[string]bool
 	// ShardOf is the shard of each vantage point.
 	ShardOf []int
+	// PlaceInShard is how many of its shard's vantage points, of all parts, are listed before each.
+	PlaceInShard []int
 	// Load is how long the cluster took to load the routes, and Zero is when the scenario's clock starts.
 	Load time.Duration
 	Zero time.Time
@@ -277,16 +279,18 @@ func (s *Stage) probersOnline(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	byName := map[string]*api.VantagePoint{}
+	byName, places, counts := map[string]*api.VantagePoint{}, map[string]int{}, map[uint32]int{}
 	for _, vp := range list.VantagePoints {
-		byName[vp.Name] = vp
+		byName[vp.Name], places[vp.Name] = vp, counts[vp.Shard]
+		counts[vp.Shard]++
 	}
-	s.ShardOf = s.ShardOf[:0]
+	s.ShardOf, s.PlaceInShard = s.ShardOf[:0], s.PlaceInShard[:0]
 	for _, vp := range s.Net.VPs {
 		if !byName[string(vp.Name)].GetOnline() {
 			return fmt.Errorf("%s is not online", vp.Name)
 		}
 		s.ShardOf = append(s.ShardOf, int(byName[string(vp.Name)].Shard))
+		s.PlaceInShard = append(s.PlaceInShard, places[string(vp.Name)])
 	}
 	return nil
 }
