@@ -63,11 +63,15 @@ func (s *socket) read() (data []byte, from unix.Sockaddr, age time.Duration) {
 	if err != nil {
 		return nil, nil, 0 // nothing waits, or an earlier packet was refused, which is loss like any other
 	}
+	return s.buf[header6Size:][:n], from, s.readControl(controlSize)
+}
+
+// readControl notes the hop limit of the packet that was just read, and returns its age.
+func (s *socket) readControl(size int) (age time.Duration) {
 	s.hopLimit = 0
-	for rest := s.control[:controlSize]; len(rest) >= unix.CmsgLen(0); {
-		var h unix.Cmsghdr
-		var value []byte
-		if h, value, rest, err = unix.ParseOneSocketControlMessage(rest); err != nil {
+	for rest := s.control[:size]; len(rest) >= unix.CmsgLen(0); {
+		h, value, next, err := unix.ParseOneSocketControlMessage(rest)
+		if rest = next; err != nil {
 			break
 		}
 		// Only the timestamp and the hop limit are asked for.
@@ -77,7 +81,7 @@ func (s *socket) read() (data []byte, from unix.Sockaddr, age time.Duration) {
 			s.hopLimit = uint8(binary.NativeEndian.Uint32(value))
 		}
 	}
-	return s.buf[header6Size:][:n], from, age
+	return age
 }
 
 func (s *socket) Close() error { return unix.Close(s.fd) }
@@ -108,11 +112,6 @@ func DialTunnel(address string) (Conn, error) {
 	return tunnel{s}, nil
 }
 
-func (t tunnel) Send(packet []byte) error {
-	_, err := unix.Write(t.fd, packet)
-	return err
-}
-
 func (tunnel) Held() int { return 0 }
 
 func (tunnel) Stalled(route.Addr) bool { return false }
@@ -120,8 +119,3 @@ func (tunnel) Stalled(route.Addr) bool { return false }
 func (tunnel) Holds(route.Addr) error { return nil }
 
 func (tunnel) Follow(source Source) Source { return source }
-
-func (t tunnel) Receive() ([]byte, time.Duration) {
-	packet, _, age := t.read()
-	return packet, age
-}
