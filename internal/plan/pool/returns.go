@@ -12,6 +12,8 @@ type returns struct {
 	looks []look
 	// back and all count every look that there has been.
 	back, all int
+	// lastBack has, by shard, what all came to with its latest look that found a path back.
+	lastBack map[int]int
 	// ebbed is since when most have been back.
 	ebbed route.Time
 	spell spell
@@ -31,9 +33,8 @@ type spell struct {
 }
 
 type look struct {
-	at    route.Time
-	shard int
-	back  bool
+	at   route.Time
+	back bool
 }
 
 const (
@@ -55,10 +56,16 @@ func (r *returns) add(now route.Time, shard, back, away int) {
 	if r.run += back; away > 0 {
 		r.run = 0
 	}
+	if r.lastBack == nil {
+		r.lastBack = map[int]int{}
+	}
+	if back > 0 {
+		r.lastBack[shard] = r.all + back
+	}
 	r.back, r.all, r.spell.looks = r.back+back, r.all+back+away, r.spell.looks+back+away
 	r.spell.back += back
 	for i := range back + away {
-		r.looks = append(r.looks, look{now, shard, i < back})
+		r.looks = append(r.looks, look{now, i < back})
 	}
 	r.looks = r.looks[max(len(r.looks)-enough, 0):]
 	if back > 0 {
@@ -116,10 +123,11 @@ func (r *returns) over(now route.Time, paths []int, failed bool) bool {
 	if r.ebbed == 0 {
 		r.ebbed = now
 	}
-	heard, seen := 0, map[int]bool{}
-	for _, l := range r.looks {
-		if !seen[l.shard] && l.back {
-			heard, seen[l.shard] = heard+paths[l.shard], true
+	// It takes about two looks for each shard to hear from all.
+	heard, lately := 0, max(enough, enough*len(paths)/16)
+	for shard, last := range r.lastBack {
+		if r.all-last < lately {
+			heard += paths[shard]
 		}
 	}
 	return 2*heard >= sum(paths) && (back >= enough-1 && (failed || now.Sub(r.ebbed) >= claimTime) || now.Sub(r.ebbed) >= lull)

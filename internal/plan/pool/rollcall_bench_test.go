@@ -8,9 +8,9 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// BenchmarkJudgingARollCall is what each call under way costs at each decision, with 160 shards.
+// BenchmarkJudgingARollCall is what each call under way costs at each decision.
 func BenchmarkJudgingARollCall(b *testing.B) {
-	c := &rollCall{Call: &Call{}, answers: make([]Answer, 160)}
+	c := &rollCall{Call: &Call{}, answers: make([]Answer, MostAsked)}
 	for hop := range byte(mostHops) {
 		c.Cells = append(c.Cells, cause.Cell{Hop: route.Addr{1, hop}}, cause.Cell{Hop: route.Addr{1, hop}, Origin: 7})
 	}

@@ -309,7 +309,7 @@ func (p *Triage) pressRoll(now route.Time, r *roll) {
 		}
 		// A few stays do not clear a wide cell, and a narrow one would be taken for the cause.
 		if rate := got.Count.Rate(1, 1); best > 0 && r.call.Cells[i].Wide() && float64(got.Paths)*rate*rate > best {
-			want = max(want, min(fairRoll/p.Shards, term.RollDraw))
+			want = max(want, min(fairRoll/min(p.Shards, pool.MostAsked), term.RollDraw))
 		}
 		p.askRoll(now, r, i, max(want, 1)-got.Count.Total()-got.Excused-r.cells[i].waiting)
 	}
