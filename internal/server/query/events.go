@@ -106,7 +106,7 @@ func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	if e := s.event(event.ID(req.GetId())); e != nil && !e.Counted() && req.GetRound() == 0 && req.GetTop() == 0 && f.empty() {
+	if e := s.event(event.ID(req.GetId())); e != nil && !e.Counted() && req.GetRound() == 0 && req.GetTop() == 0 && f.empty() && !a.sharesCounts(e, f) {
 		a.warm(a.shardsOf("")) // while the catalog is asked for the event
 	}
 	e, err := a.findEvent(req.GetId(), req.GetRound())
@@ -117,6 +117,8 @@ func (s *Service) GetEvent(ctx context.Context, req *api.GetEventRequest) (*api.
 	// Totals that were pushed a moment ago would not agree with the ranking, nor those from before a loss with the paths.
 	if req.GetTop() > 0 || e.Counted() && a.lostSince(e.Closed) {
 		count = a.gather
+	} else if a.sharesCounts(e, f) {
+		count = a.sharedSums
 	}
 	sums, err := count([]*event.Event{e}, f)
 	if err != nil {

@@ -133,7 +133,7 @@ func (a *answer) warm(shards []int) {
 		a.warming = map[int]func() (route.Time, error){}
 	}
 	for _, index := range shards {
-		if a.warming[index] != nil {
+		if a.warming[index] != nil || a.store.Remote(index) != "" {
 			continue
 		}
 		wait := sync.OnceValues(func() (route.Time, error) { return a.store.FreshShard(a.ctx, index) })

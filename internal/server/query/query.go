@@ -68,6 +68,7 @@ type Service struct {
 	matches     *matchCache
 	spells      *spellCache
 	listed      *listIndexes
+	counts      *sharedCounts
 	// omitted are the shards that answers do without.
 	omitted []int
 	// Sieve, if set, may return a test of which of a round's paths are unreachable. Otherwise their new routes decide.
@@ -83,7 +84,10 @@ type Service struct {
 
 // New returns a Service that reads from store.
 func New(store Store) *Service {
-	return &Service{store: store, matches: newMatchCache(), spells: &spellCache{}, listed: &listIndexes{}, updateBytes: updateBytes, slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+	return &Service{
+		store: store, matches: newMatchCache(), spells: &spellCache{}, listed: &listIndexes{}, counts: newSharedCounts(),
+		updateBytes: updateBytes, slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+	}
 }
 
 // Still is a Store for state that does not change during a call.

@@ -1,0 +1,63 @@
+package query_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/query"
+	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/shard"
+)
+
+// distant takes 20 ms to confirm a shard.
+type distant struct {
+	query.Still
+	confirmed *atomic.Int64
+}
+
+func (d distant) FreshShard(ctx context.Context, _ int) (route.Time, error) {
+	asked := d.Now()
+	d.confirmed.Add(1)
+	time.Sleep(20 * time.Millisecond)
+	return asked, ctx.Err()
+}
+
+func TestReadersOfManyShardsShareCountsThatBeganAfterTheyAsked(t *testing.T) {
+	w := newWorld(t)
+	req := &api.GetEventRequest{Id: uint64(w.westFails().ID)}
+	synctest.Test(t, func(t *testing.T) {
+		const readers = 200
+		store, began := distant{w.still(), &atomic.Int64{}}, time.Now()
+		store.Clock = func() route.Time { return w.now.Add(time.Since(began)) }
+		for len(store.States) < 40 {
+			empty, _ := shard.NewInMemory()
+			store.States = append(store.States, empty)
+		}
+		s := query.New(store)
+		var all sync.WaitGroup
+		for i := range readers {
+			ctx, leave := context.WithCancel(t.Context())
+			if i%7 == 0 {
+				time.AfterFunc(15*time.Millisecond, leave)
+			}
+			all.Go(func() {
+				defer leave()
+				asked := store.Now()
+				res, err := s.GetEvent(ctx, req)
+				if i%7 != 0 && (err != nil || wire.Time(res.GetAsOf()) < asked || res.GetEvent().GetTally().GetTotal() != 1000) {
+					t.Errorf("reader %d asked at %v, and got %v as of %v: %v", i, asked, res.GetEvent().GetTally(), wire.Time(res.GetAsOf()), err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if all.Wait(); store.confirmed.Load() > readers/8*40 {
+			t.Errorf("%d readers had %d shards confirmed", readers, store.confirmed.Load())
+		}
+	})
+}
