@@ -69,3 +69,13 @@ func TestAnEventInManyShardsIsUndoneOnceMostHaveFoundPathsBack(t *testing.T) {
 	tell(manyShards, func(int) (int, int) { return 1, 0 })
 	d.want(t, 1, event.Undone)
 }
+
+func TestASiteThatARollCallOfFewShardsOverratedGetsItsTrueSize(t *testing.T) {
+	d, _ := emptyHop(0)
+	d.pass(4 * time.Second)
+	site := pool.SiteTally{Site: cause.SitesOf(d.log[1])[0].ID, Paths: 50_000, Moved: 50_000}
+	d.send(0, pool.Report{Tallies: []pool.Tally{{Event: 1, Round: 1, Paths: site.Paths, Sites: []pool.SiteTally{site}}}})
+	if d.pass(time.Second); cause.SitesOf(d.log[1])[0].Paths != site.Paths {
+		t.Errorf("the site has %d paths, and the shards have found %d", cause.SitesOf(d.log[1])[0].Paths, site.Paths)
+	}
+}
