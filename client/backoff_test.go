@@ -72,3 +72,24 @@ func TestAWatcherSoonHearsThatThereIsNoRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestARefusedReadStaysWithTheServersThatHoldItsPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := cluster(t, &fake{name: "first", holders: "a:1,b:1"}, &fake{name: "a", fullFor: time.Minute}, &fake{name: "b", fullFor: 5 * time.Second})
+		for _, want := range []string{"first", "b"} {
+			if res, err := c.GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: "ams"}); err != nil || res.GetVantagePoint() != want {
+				t.Errorf("it was answered by %v (%v), want %s", res, err, want)
+			}
+		}
+	})
+}
+
+func TestARefusedReadWaitsInOneQueueAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := &fake{name: "a", delay: time.Second, fullFor: time.Minute}, &fake{name: "b", delay: time.Second, fullFor: time.Minute}
+		err := calls["read"](t.Context(), cluster(t, a, b))
+		if n := a.requests.Load() + b.requests.Load(); err != nil || n > 45 {
+			t.Errorf("it made %d requests in a minute: %v", n, err)
+		}
+	})
+}

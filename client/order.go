@@ -78,11 +78,16 @@ func (s *standing) checkIfDue(check func(time.Duration) bool) {
 }
 
 // order returns the servers in the order in which to ask them: those that hold the vantage point's shard first,
-// and those that are shunned last. Each refusal for being busy moves it on by one.
+// and those that are shunned last. Each refusal for being busy moves it on by one, among the holders if those are known:
+// any other server would only pass the read on to one of them.
 func (p *pool) order(ctx context.Context) []int {
 	var order, last []int
 	if holders, ok := p.holders.Load(readOf(ctx).vantagePoint); ok {
 		order = slices.Clone(holders.([]int))
+	}
+	held := len(order) > 1
+	if held {
+		order = turned(order, refusalsOf(ctx))
 	}
 	for server := range p.servers {
 		if !slices.Contains(order, server) {
@@ -97,9 +102,14 @@ func (p *pool) order(ctx context.Context) []int {
 		last = append(last, server)
 		return true
 	})
-	turn := refusalsOf(ctx) % len(p.servers)
-	order = append(order, last...)
-	return slices.Concat(order[turn:], order[:turn])
+	if order = append(order, last...); held {
+		return order
+	}
+	return turned(order, refusalsOf(ctx))
+}
+
+func turned(order []int, by int) []int {
+	return slices.Concat(order[by%len(order):], order[:by%len(order)])
 }
 
 func (p *pool) hasQuorum(server int, within time.Duration) bool {

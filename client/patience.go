@@ -15,6 +15,8 @@ import (
 const (
 	quickPatience = 40 * time.Millisecond
 	slowPatience  = 500 * time.Millisecond
+	// busyPatience is for one that has been refused. It outlasts the second for which a busy server queues it.
+	busyPatience = 1500 * time.Millisecond
 )
 
 // read is what the pool needs to know of a call that changes nothing.

@@ -104,6 +104,10 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 	var refusal attempt
 	var waiting []int
 	p.hedges.earn()
+	silentAfter := slowPatience
+	if refusalsOf(ctx) > 0 {
+		silentAfter = busyPatience
+	}
 	var asked []time.Time
 	impatient := time.NewTimer(wait)
 	defer impatient.Stop()
@@ -124,7 +128,7 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 				continue
 			}
 			waited := time.Since(start)
-			if waited >= slowPatience && !slices.ContainsFunc(waiting, func(server int) bool { return p.standings[server].answering() }) {
+			if waited >= silentAfter && !slices.ContainsFunc(waiting, func(server int) bool { return p.standings[server].answering() }) {
 				askNext()
 			}
 			impatient.Reset(max(slowPatience, waited))

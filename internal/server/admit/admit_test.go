@@ -120,6 +120,27 @@ func TestLightUseOfABusyMachineIsNotHeldBack(t *testing.T) {
 	})
 }
 
+// A server that is busy with other work lets few in at once, and each is slow to get a core.
+func TestAnOrdinaryRateOfPlainReadsIsNotHeldBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := New(160)
+		waitsFor(d, time.Second, time.Second, true)
+		var all sync.WaitGroup
+		var late atomic.Int64
+		for range 4 * lightBurst {
+			all.Go(func() {
+				if began := time.Now(); call(t.Context(), d, read(api.ChangewatchGetRouteProcedure)) != nil || time.Since(began) != readTakes {
+					late.Add(1)
+				}
+			})
+			time.Sleep(time.Duration(float64(time.Second) / float64(d.plain.Limit())))
+		}
+		if all.Wait(); late.Load() > 0 {
+			t.Errorf("%d were late or refused", late.Load())
+		}
+	})
+}
+
 func TestAnImportTakesWhatIsLeftAndStillEndsInTime(t *testing.T) {
 	const steps, large = 8, 1 << 20
 	for name, c := range map[string]struct {
