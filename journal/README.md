@@ -185,5 +185,6 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [What the fixes since 0.3.0 cost at full size](cost-of-the-fixes.md)
 - [Telling silence from a rationed refusal](rationed-refusals.md)
 - [How many paths do twelve servers hold?](twelve-servers.md)
+- [What grew with the cluster](growing-with-the-cluster.md)
 - [Open leads](open-leads.md)
 - [A simulator that replied late](late-simulator.md)
