@@ -47,6 +47,8 @@ type Meter struct {
 	usual     map[route.VP]*usualTrips
 	reported  quality.Minute
 	report    *quality.Report
+	// links is how many the last minute had. Growing to that by steps was most of what a report cost the collector.
+	links int
 }
 
 // New returns a meter that hears every result from now on.
@@ -119,6 +121,7 @@ func (m *Meter) Report(q *quality.Question, readShard func(func(*shard.State)), 
 		}
 	})
 	f, samples, usual := newFold(q), m.take(q.Minute), map[route.VP]*usualTrips{}
+	f.links = make([]link, 0, m.links+m.links/8)
 	anchors, whole := map[route.VP][]quality.Anchor{}, m.since <= q.Minute.Start()
 	for _, vp := range names {
 		if usual[vp], anchors[vp] = m.usual[vp], q.Anchors[vp]; len(samples[vp]) == 0 {
@@ -131,6 +134,7 @@ func (m *Meter) Report(q *quality.Question, readShard func(func(*shard.State)), 
 		f.add(vp, samples[vp], usual[vp], readShard)
 		anchors[vp] = f.anchors(usual[vp], q.Anchors[vp])
 	}
+	m.links = len(f.links)
 	r := f.report(readCatalog)
 	r.Whole, r.Anchors = whole || len(names) == 0, anchors
 	m.usual, m.reported, m.report = usual, q.Minute, r
