@@ -431,7 +431,7 @@ type Impact struct {
 	Unreachable uint32 `protobuf:"varint,3,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Unknown     uint32 `protobuf:"varint,4,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// The median round trip before, that plus the median change, and the number of sampled paths that they rest on.
-	// All are zero unless enough paths have two times that can be compared (docs/alerts.md).
+	// All are zero unless enough paths have two times that can be compared (docs/delay-and-loss.md).
 	RttBeforeMs float64 `protobuf:"fixed64,5,opt,name=rtt_before_ms,json=rttBeforeMs,proto3" json:"rtt_before_ms,omitempty"`
 	RttAfterMs  float64 `protobuf:"fixed64,6,opt,name=rtt_after_ms,json=rttAfterMs,proto3" json:"rtt_after_ms,omitempty"`
 	Timed       uint32  `protobuf:"varint,7,opt,name=timed,proto3" json:"timed,omitempty"`

@@ -2085,7 +2085,7 @@ components:
           format: double
           description: |-
             The median round trip before, that plus the median change, and the number of sampled paths that they rest on.
-             All are zero unless enough paths have two times that can be compared (docs/alerts.md).
+             All are zero unless enough paths have two times that can be compared (docs/delay-and-loss.md).
         rtt_after_ms:
           type: number
           title: rtt_after_ms

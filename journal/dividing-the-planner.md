@@ -2,7 +2,7 @@
 
 **Problem.** `internal/plan` was 70 files round one type of 200 methods. Five types (`vantage`, `dossier`, `account`, `inquiry`, `part`) all pointed at each other, and any file could write any field. A rule for each case had stalled, and [a whole new planner](going-on.md) had failed to land because nothing in it could merge alone.
 
-**Decision.** Cut today's code into parts with private state, and change no decision while doing so. Parts can then be replaced one at a time. [The planner's notes](../internal/plan/README.md#where-things-are) lists them.
+**Decision.** Cut today's code into parts with private state, and change no decision while doing so. Parts can then be replaced one at a time. [The planner's notes](../internal/plan/README.md#where-things-are) list them.
 
 ## Evidence that nothing changed
 

@@ -149,7 +149,7 @@ func TestShippedScenariosLoad(t *testing.T) {
 }
 
 func TestTheManualsReferenceShowsTheDefaults(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/simulator.md")
+	manual, err := os.ReadFile("../../../scenarios/README.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,5 +1,5 @@
 // Package scenario reads the YAML files that describe a simulated network, its routing events and the machine
-// faults that hit the cluster meanwhile. docs/simulator.md lists every key.
+// faults that hit the cluster meanwhile. scenarios/README.md lists every key.
 package scenario
 
 import (
