@@ -43,21 +43,28 @@ func (l *logs) extend(dir string) {
 	}
 }
 
-// digests returns what the code in a directory makes of the logs.
-func (l *logs) digests(t *testing.T, source string) []string {
-	return strings.Split(string(output(t, "", must(codec.Marshal(l.Entries)), build(t, source, replayPackage))), "\n")
+
+// digests returns what a source's code makes of the logs.
+func (l *logs) digests(by programs) ([]string, error) {
+	replay, err := by.replay()
+	if err != nil {
+		return nil, err
+	}
+	printed, err := run("", must(codec.Marshal(l.Entries)), replay)
+	return strings.Split(string(printed), "\n"), err
 }
 
-func (l *logs) wantAppliedAs(t *testing.T, released []string) {
+func (l *logs) wantAppliedAs(t *testing.T, release func() ([]string, error)) {
 	t.Helper()
 	for g, entries := range l.Entries {
 		if len(entries) == 0 {
 			t.Fatalf("%v has no entries", roster.Group(g))
 		}
 	}
-	for i, today := range l.digests(t, todaysSource) {
-		if today != released[i] {
-			t.Fatalf("today's rows are %q, and the release's %q: a change to what is logged, or to how it applies, must wait for a new cluster version", today, released[i])
+	got, want := both(t, func() ([]string, error) { return l.digests(today) }, release)
+	for i := range got {
+		if got[i] != want[i] {
+			t.Fatalf("today's rows are %q, and the release's %q: a change to what is logged, or to how it applies, must wait for a new cluster version", got[i], want[i])
 		}
 	}
 }
@@ -75,7 +82,7 @@ func TestEachReleasesLogsApplyToTheSameRows(t *testing.T) {
 	if *record != "" {
 		var r recording
 		r.Logs.extend(*record)
-		r.Digests = r.Logs.digests(t, releasedSource(t))
+		r.Digests = must(r.Logs.digests(released))
 		packer := must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression)))
 		must(0, os.WriteFile(recordingFile(lastRelease), packer.EncodeAll(must(codec.Marshal(r)), nil), 0o644))
 	}
@@ -83,7 +90,7 @@ func TestEachReleasesLogsApplyToTheSameRows(t *testing.T) {
 		t.Run(release, func(t *testing.T) {
 			var r recording
 			must(0, codec.Unmarshal(must(zstd.DecodeTo(nil, must(os.ReadFile(recordingFile(release))))), &r))
-			r.Logs.wantAppliedAs(t, r.Digests)
+			r.Logs.wantAppliedAs(t, func() ([]string, error) { return r.Digests, nil })
 		})
 	}
 }

@@ -35,8 +35,8 @@ func TestAnUpgradeFromTheLastReleaseRollsDuringAnEvent(t *testing.T) {
 		t.Skip("a scenario plays in real time")
 	}
 	t.Parallel()
-	source := releasedSource(t)
-	c := found(t, build(t, source, "./cmd/changewatch"), build(t, todaysSource, "./cmd/changewatch"))
+	needHistory(t)
+	c := found(t)
 	c.probe("testdata/rolling.yaml")
 	var shared logs
 	stop := func(server *rig.Process) {
@@ -58,7 +58,6 @@ func TestAnUpgradeFromTheLastReleaseRollsDuringAnEvent(t *testing.T) {
 	c.start(last, c.released)
 	before := c.agreedAnswers()
 	stop(last)
-	shared.wantAppliedAs(t, shared.digests(t, source))
 
 	c.start(last, c.today)
 	c.awaitStatus("the new cluster version", c.client, func(s *api.GetStatusResponse) bool { return s.GetClusterVersion() == roster.LatestVersion })
@@ -72,11 +71,16 @@ func TestAnUpgradeFromTheLastReleaseRollsDuringAnEvent(t *testing.T) {
 	c.edit()
 	c.awaitAnotherRound()
 	c.agreedAnswers()
+
+	// Replaying would take cores from a cluster that goes by the real clock.
+	c.rig.Close()
+	shared.wantAppliedAs(t, func() ([]string, error) { return shared.digests(released) })
 }
 
-func found(t *testing.T, released, today string) *cluster {
-	c := &cluster{T: t, dir: t.TempDir(), released: released, today: today}
-	c.rig = must(rig.New(released, c.dir, false))
+func found(t *testing.T) *cluster {
+	c := &cluster{T: t, dir: t.TempDir()}
+	c.released, c.today = both(t, released.changewatch, today.changewatch)
+	c.rig = must(rig.New(c.released, c.dir, false))
 	t.Cleanup(func() {
 		if c.rig.Close(); c.rig.Err() != nil {
 			t.Error(c.rig.Err())
@@ -110,7 +114,7 @@ func (c *cluster) dial(addresses ...string) *client.Client {
 }
 
 func (c *cluster) run(program, input string, args ...string) {
-	output(c.T, "", []byte(input), program, append(args, "--servers", strings.Join(c.addresses, ","))...)
+	output(c.T, []byte(input), program, append(args, "--servers", strings.Join(c.addresses, ","))...)
 }
 
 func (c *cluster) start(server *rig.Process, program string) {
@@ -140,7 +144,7 @@ func (c *cluster) probe(scenario string) {
 		VPs          []struct{ Name, IPv4, IPv6 string } `json:"vantage_points"`
 		Destinations []string
 	}
-	must(0, json.Unmarshal(output(c.T, "", nil, c.released, "sim", scenario, "--describe"), &network))
+	must(0, json.Unmarshal(output(c.T, nil, c.released, "sim", scenario, "--describe"), &network))
 	sim := c.spawn(rig.Spec{Name: "sim", Args: []string{"sim", scenario, "--wait"}})
 	var at struct{ Tunnel, Control string }
 	servertest.Await(c, "the simulator's addresses", func() bool {
