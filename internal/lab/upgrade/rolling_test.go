@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
@@ -158,10 +159,15 @@ func (c *cluster) probe(scenario string) {
 			"prober", "--name", vp.Name, "--servers", strings.Join(c.addresses, ","), "--tunnel", at.Tunnel, "--source", vp.IPv4, "--source", vp.IPv6,
 		}})
 	}
-	servertest.Await(c, "discovery", func() bool {
-		a, _ := c.answersAt(c.client)
-		return len(a.routes) == len(network.VPs)*len(network.Destinations)
-	})
+	// Discovery takes half of one wait's patience on a quick machine, so only a standstill counts against it.
+	for known := 0; known < len(network.VPs)*len(network.Destinations); time.Sleep(time.Second / 2) {
+		before := known
+		servertest.Await(c, "discovery to go on", func() bool {
+			a, _ := c.answersAt(c.client)
+			known = len(a.routes)
+			return known > before
+		})
+	}
 	res, err := http.Post("http://"+at.Control+"/start", "", nil)
 	must(0, err)
 	res.Body.Close()
@@ -190,9 +196,12 @@ func (c *cluster) edit() {
 
 // awaitAnotherRound waits until the flap has been seen to begin and to end.
 func (c *cluster) awaitAnotherRound() {
-	since := must(c.client.ListEvents(c.Context(), &api.ListEventsRequest{})).GetAsOf().AsTime()
+	var since time.Time
 	servertest.Await(c, "another round", func() bool {
-		list, _ := c.client.ListEvents(c.Context(), &api.ListEventsRequest{})
+		list, err := c.client.ListEvents(c.Context(), &api.ListEventsRequest{})
+		if err == nil && since.IsZero() {
+			since = list.GetAsOf().AsTime()
+		}
 		return slices.ContainsFunc(list.GetEvents(), func(e *api.Event) bool {
 			return e.GetStatus() == api.EventStatus_EVENT_STATUS_UNDONE && e.GetBeganAt().AsTime().After(since) && e.GetTally().GetReported() > 0
 		})
