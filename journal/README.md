@@ -73,6 +73,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [The new planner on real servers at full size](model-at-scale.md)
 - [Whether the new planner's tests are as strict as the old](changed-tests.md)
 - [Old formats in one package](one-upgrade-package.md)
+- [Converting format 1's rounds](converting-format-1.md)
 
 ## Probing
 

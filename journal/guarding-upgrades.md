@@ -69,3 +69,24 @@ A server on hold makes no report, so its questions now carry its build's latest 
 
 Branches on how an entry *applies* stay: a disk of 0.3.0 has entries that no checkpoint covers. The recorded logs of both releases guard those.
 The directories of 0.4.0 are kept as a kill and as a clean stop left them. Its record had an alert of silent probers, which the test used to drop from every answer. It now drops only those that open during the test.
+
+## What was deleted afterwards
+
+The hold made these unreachable, or they served only programs from before 0.4.0.
+
+| What | Now |
+|---|---|
+| Nine gates on cluster version 2 in the planner, a report cut down to version 1, and the same for an entry | Deleted. Every entry is logged at version 2 or later, and takes that up before it applies. `Report.Upgraded` is still set, for a pool of 0.4.0 |
+| A long policy was sent whole to a prober that lacked `Brief` | Such a prober is refused, and keeps its results. A new protocol number would have refused 0.4.0 too |
+| The client sent three calls in JSON, since a server of 0.2.0 ignored a binary selector | Deleted |
+| An edit was refused if a command line of 0.1.0 or 0.2.0 could have meant another prefix | Deleted. Those name only their library, so they cannot be refused without every generated Go client, which this guard hit too |
+
+What reads an old release's disk, spool, backup or list stays. So does [format 1's reading of rounds](converting-format-1.md).
+
+## The rolling test's time
+
+It built six programs one after another, and replayed the logs twice while its cluster ran. It now builds four, in pairs and without debugging symbols, and replays once the cluster has ended.
+Its wait for discovery, which takes 40 s, gave up after 90. It now gives up after 90 s without a new route. The scenario and every check are the same.
+
+On three cores it takes 162 s, of which discovery and three rounds of the flap are 109. A run before took 459 s, but with a cold build cache and on busy cores, so that is no measure of the gain.
+A quicker flap or fewer paths would save more, and were not tried: they would change what it tests.

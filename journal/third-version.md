@@ -5,7 +5,7 @@ Release 0.4.0 (commit 9aff3125) follows cluster versions up to 2. Whatever it wo
 
 | Where | The gate |
 |---|---|
-| Applying a shard's entry, or planning from a shard | `state.Follows(roster.ThirdVersion)`. An empty shard has no version yet, so `Entry.SetVersion` drops what its planner could not know to be too new |
+| Applying a shard's entry, or planning from a shard | `state.Follows(roster.ThirdVersion)`. An empty shard has no version yet, so its planner keeps to the second |
 | A server that proposes, or asks a peer | `s.Node().Version() >= roster.ThirdVersion` |
 | Applying a catalog's entry | The catalog does not know the version. The server that proposes sets a new field only from version 3, and the new rule goes by that field |
 
