@@ -43,7 +43,6 @@ func (l *logs) extend(dir string) {
 	}
 }
 
-
 // digests returns what a source's code makes of the logs.
 func (l *logs) digests(by programs) ([]string, error) {
 	replay, err := by.replay()
