@@ -90,3 +90,8 @@ Its wait for discovery, which takes 40 s, gave up after 90. It now gives up afte
 
 On three cores it takes 162 s, of which discovery and three rounds of the flap are 109. A run before took 459 s, but with a cold build cache and on busy cores, so that is no measure of the gain.
 A quicker flap or fewer paths would save more, and were not tried: they would change what it tests.
+
+## Run once, with the real releases
+
+- The programs of 0.1.0, 0.2.0 and 0.3.0 each made a fresh cluster by `internal/server/testdata/format2/make`, or for 0.1.0 its own with that one's ending. Their directories opened whole, as a kill left them and after a clean stop. The suite keeps only the killed ones of those three.
+- A prober of 0.3.0 was refused, logged why, and went on running. Today's prober then started on its spool of 30 batches, and was served. `status` says only that such a prober is not heard.
