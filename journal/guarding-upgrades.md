@@ -88,7 +88,7 @@ What reads an old release's disk, spool, backup or list stays. So does [format 1
 It built six programs one after another, and replayed the logs twice while its cluster ran. It now builds four, in pairs and without debugging symbols, and replays once the cluster has ended.
 Its wait for discovery, which takes 40 s, gave up after 90. It now gives up after 90 s without a new route. The scenario and every check are the same.
 
-On three cores it takes 162 s, of which discovery and three rounds of the flap are 109. A run before took 459 s, but with a cold build cache and on busy cores, so that is no measure of the gain.
+On three cores it takes 162 s, of which discovery and three rounds of the flap are 109. With its programs compiled, it passed on one core in 150 s. A run before took 459 s, but with a cold build cache and on busy cores, so that is no measure of the gain.
 A quicker flap or fewer paths would save more, and were not tried: they would change what it tests.
 
 ## Run once, with the real releases
