@@ -3,12 +3,12 @@
 Faults that independent models saw while testing format 3, and that have neither a fix nor a test in `knownissues`. Delete a line when it gets either.
 
 **Promises**
-- On real servers, `bad-day.yaml` with seed 67013 [had 26 paths pending past the deadline](full-size-runs.md#with-a-cheaper-planner-and-its-new-loop). Seeds 66001, 67001, 67002 and 67012 each showed a repair as an event, of up to 52,049 paths.
+- On real servers, `bad-day.yaml` with seeds 66001, 67001, 67002 and 67012 each showed a repair as an event, of up to 52,049 paths.
 - **A missed page.** On five servers, a black hole of 1,440 paths came back 29 s after its round had closed, as one server was cut off one way for 5 s. It lasted 25 s, and got no round or alert. Three of its nine dark traces were given to the closed round, and five were ruled corrections.
   Its paths stayed presumed back for 18 s of that. This was one run, at `e0e4fe8a`, and ten shorter plays did not repeat it. At `2e7f8d2f` the same seed opened a second round after 13 s.
 - The same independent check found no lost, misordered, stale or unaccounted answer, and no probe over budget, under kills, pauses, cuts, wipes and an upgrade from 0.4.0. It found three lesser faults:
   while probers' connections were being reset, paths on a watchlist's 10 s waited up to 20 s; `audit -seed 902` failed check 4i twice on a loaded machine, and had passed before the search was made cheaper; and at `a28d8692` one of 3,337 event routes gave the old route as the new.
-- Planners still fill their cores in `bad-day.yaml`. When they were [three times too slow](planner-loop.md), changes stayed `pending` for over 30 s, which `unaccounted_paths` counts. Nothing sheds optional work when a planner falls behind, so a slower server could do that again.
+- Planners still fill their cores in `bad-day.yaml`. One that falls behind now [sheds optional work](deadline.md), which has not run on starved real servers.
 - `faults.yaml` with seed 4 ends with one of `late_closings`, for a repair 2 s before all servers are killed. That was on starved cores, with `aa9754b6` too.
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
 - In two of those six, seeds 74100 and 74104, the core link was not reached in 120 s. Release 0.4.0 misses it on 74104 too (recall 0.972 against 0.968), and has not run on 74100.

@@ -33,6 +33,7 @@ A field that servers only tell each other needs no gate, if 0.4.0 passes over it
 | A cause that traces do not show | `Place` in a catalog's entry, and `Event.Placings` | The pool's guess stands |
 | The [IGP's topology](hidden-cores.md) and its events | The settings under `igp/`, `Event.Loss`, `EventUpdate.Unseen`, and a second bit beside a ledger's `background` | A topology is refused |
 | A result with no reply [proves no claim](bugs/trace-without-the-move-as-proof.md#silence) | Nothing | It may make a path `changed` |
+| A merge leaves [no path pending](deadline.md) | Nothing | They stay so until the planner finds them, within seconds |
 | [A split](roots.md) | `Lead.Parted` and `Site.From` in an event, and `Move.From` in a shard's decisions | Events merge, and are never split |
 | [The new border that is an event's root](attribution.md) | `Site.Gained` | Shards take paths that avoid it |
 | Raft's packets [in HTTP/1](cost-of-a-probe.md), with a pulse | Nothing | They go in HTTP/2, since a server of 0.4.0 sends no pulse |

@@ -77,9 +77,12 @@ type Planner struct {
 	recalled bool
 	drawn    *Drawing
 	mail     mail
-	tidied   route.Time
-	turn     int
+	// tidied and searched are when it last let go of things, and looked for orphans.
+	tidied, searched route.Time
+	turn             int
 }
+
+const orphansEvery = 5 * time.Second
 
 // New returns a planner that carries on from state.
 func New(cfg Config, state *shard.State, now route.Time) *Planner {
@@ -189,7 +192,12 @@ func (p *Planner) observe(now route.Time, f *shard.Finding) {
 
 // Decide returns what the shard must commit.
 func (p *Planner) Decide(now route.Time) shard.Decisions {
+	p.term.NoteDecision(now)
 	p.refresh(now)
+	if now.Sub(p.searched) >= orphansEvery && len(p.term.Decisions.Events) == 0 {
+		p.searched = now
+		p.books.FindOrphans()
+	}
 	p.scene.CountLostTime(now)
 	p.triage.Run(now)
 	p.bgp.Review(now)

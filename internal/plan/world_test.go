@@ -72,6 +72,8 @@ type member struct {
 	news   *lead.News
 	// cutOff says that its calls to the pool fail.
 	cutOff bool
+	// slow, if set, is the time from one of its decisions to the next. Results are saved and orders made meanwhile.
+	slow time.Duration
 }
 
 type agent struct {
@@ -279,7 +281,11 @@ func (w *world) lead(m *member, calls []*probe.SyncRequest) {
 		m.leader.Hear(w.moment(), m.report, m.news)
 	}
 	m.leader.Brief(w.catalog)
-	round := m.leader.Begin(w.moment(), calls)
+	begin := m.leader.Begin
+	if m.slow > 0 && w.now%m.slow != 0 {
+		begin = m.leader.Open
+	}
+	round := begin(w.moment(), calls)
 	if m.report = m.leader.Report(w.moment()); round.Entry == nil {
 		return
 	}

@@ -21,6 +21,8 @@ type orphans struct {
 	waiting, mute roaring.Bitmap
 	// sent is when they were last sent to be traced.
 	sent route.Time
+	// looked is the version of the ledger's account that was last searched for more.
+	looked uint64
 }
 
 const orphansEvery = 10 * time.Second
@@ -30,6 +32,26 @@ func (o *orphans) recall(held *ledger.Account, unsuspected *roaring.Bitmap) {
 	o.waiting.Or(held.In(ledger.Pending, ledger.Budget, ledger.NoAnswer, ledger.Offline, ledger.Superseded))
 	o.mute.AndNot(unsuspected)
 	o.waiting.AndNot(unsuspected)
+}
+
+// FindOrphans takes up the waiting paths that a ledger has, and its account has not heard of. A merge brings some that only the
+// shard had listed, or all of them if the other event was never worked on here. Every decision must have been committed.
+func (p *Books) FindOrphans() {
+	for _, k := range p.desks {
+		for _, a := range k.accounts {
+			held := a.e.Ledger().Account(a.v.VantagePoint)
+			if held == nil || held.Version == a.orphans.looked {
+				continue
+			}
+			a.orphans.looked = held.Version
+			unknown := held.In(ledger.Pending, ledger.Budget, ledger.Offline)
+			if unknown.AndNot(&a.covered); !unknown.IsEmpty() {
+				a.orphans.waiting.Or(roaring.AndNot(unknown, a.e.Ledger().Unsuspected(a.v.VantagePoint)))
+				a.touch()
+			}
+			p.Pause()
+		}
+	}
 }
 
 // adoptOrphans has the paths traced that an earlier leader had at some site, and this one at none.

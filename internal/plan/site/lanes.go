@@ -29,7 +29,7 @@ func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	}
 	a.testSwaps(now)
 	for _, t := range a.parts {
-		if t.idle < len(t.Dests) && t.q.assessed != 0 {
+		if t.idle < len(t.Dests) && t.q.assessed != 0 && !t.e.p.Behind(now) {
 			weight := float64(spend.VerifyWeight)
 			if t.q.model.Hashed() {
 				weight = spend.LearnWeight

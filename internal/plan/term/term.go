@@ -42,6 +42,7 @@ type Term struct {
 	// OnPause, if set, lets the shard apply more results.
 	OnPause func() time.Duration
 
+	pace           pace
 	work, sliceEnd uint64
 	// firstPause and lastPause are OnPause's times in this slice, or zero.
 	firstPause, lastPause time.Duration

@@ -47,8 +47,18 @@ func (p *Triage) follow(now route.Time, c *looseChange) {
 		p.offer(now, c)
 		p.sightListed(now, c)
 	}
+	if now >= c.decideBy || c.Stale && !c.unsure {
+		p.dismiss(c)
+	}
+	if c.Decided {
+		c.due = now.Add(looseLife / 4)
+	}
+}
+
+// dismiss gives a change its fate, if no event has taken it.
+func (p *Triage) dismiss(c *looseChange) {
 	switch {
-	case c.Taken || c.Decided || now < c.decideBy && (!c.Stale || c.unsure):
+	case c.Taken || c.Decided:
 	case c.undoes != nil && (!c.New.Stop.Broken() || !c.Stands()):
 		c.Decide(shard.Undo, c.undoes.ID)
 	case c.back:
@@ -58,9 +68,6 @@ func (p *Triage) follow(now route.Time, c *looseChange) {
 		c.Decide(shard.Correction, 0)
 	default:
 		c.Decide(shard.NotSpreading, 0)
-	}
-	if c.Decided {
-		c.due = now.Add(looseLife / 4)
 	}
 }
 

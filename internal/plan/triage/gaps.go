@@ -2,7 +2,6 @@ package triage
 
 import (
 	"slices"
-	"time"
 
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/spend"
@@ -14,9 +13,6 @@ import (
 
 // A change has a few seconds in which to find its event, and its path never differs again. If probing stops in that time,
 // or the pool is away, the path is traced once more afterwards, and the change is ruled on as if that had found it.
-
-// overdue is an age that an undecided change reaches only if its shard has had no leader.
-const overdue = decideAfter + 5*time.Second
 
 // gaps is what a vantage point has to make up for.
 type gaps struct {
@@ -54,13 +50,13 @@ func (p *Triage) ReconsiderAll() {
 	}
 }
 
-// inherit rules on the changes that an earlier leader left undecided. After an outage they get their time again,
+// inherit rules on the changes that an earlier leader left undecided. If an outage has outlasted their deadline they get their time again,
 // and as long as they are undecided any later leader will see to that too.
 func (p *Triage) inherit(now route.Time, changes []*shard.Change) {
 	for _, stored := range changes {
 		v := p.scene.Vantages()[p.State.VP(stored.Key.VP).Index]
 		c := newChange(now, v, stored)
-		if p.Start.Sub(stored.Key.At) > overdue {
+		if p.outlasted(stored) {
 			c.decideBy = p.Start.Add(decideAfter)
 		}
 		// Probing may have stopped and started again under the earlier leader, which had no time to make up for it.

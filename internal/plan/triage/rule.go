@@ -68,7 +68,7 @@ func (p *Triage) Traced(now route.Time, v *scene.Vantage, f *shard.Finding, j sp
 		}
 	}
 	if v.WeighForks(now, f.Dest, t.Route, forks, rule); looseChange != nil {
-		p.unruled = append(p.unruled, ruling{looseChange.Key.At.Add(decideAfter), rule})
+		p.unruled = append(p.unruled, ruling{looseChange.Key, looseChange.Key.At.Add(decideAfter), rule})
 	}
 }
 

@@ -123,8 +123,9 @@ func newChange(now route.Time, v *scene.Vantage, stored *shard.Change) *looseCha
 
 // ruling rules on a change when it is due, unless that has been done.
 type ruling struct {
-	due  route.Time
-	rule func(route.Time)
+	change shard.ChangeKey
+	due    route.Time
+	rule   func(route.Time)
 }
 
 // Run takes the steps that are due with all loose changes.
@@ -151,4 +152,5 @@ func (p *Triage) Run(now route.Time) {
 		p.sightCrowds(now)
 		p.sightCuts(now)
 	}
+	p.meetDeadline(now)
 }

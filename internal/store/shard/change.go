@@ -80,6 +80,16 @@ func (s *State) Undecided() []*Change {
 	return changes
 }
 
+// UndecidedBefore returns those of them that were traced before a time.
+func (s *State) UndecidedBefore(t route.Time) (changes []*Change) {
+	for _, w := range s.undecided.queue {
+		if w.Change.Key.At < t && s.undecided.byKey[w.Change.Key] == w {
+			changes = append(changes, w.Change)
+		}
+	}
+	return changes
+}
+
 // UndecidedCount returns the length of Undecided.
 func (s *State) UndecidedCount() int { return len(s.undecided.byKey) }
 

@@ -194,7 +194,7 @@ func TestAMovePassesToAnotherEventWithItsProof(t *testing.T) {
 	f.want(f.served(other), "changed: A B C x > A E C x; changed: A B C y > -; inferred_unchanged: A E C D z? > -")
 	f.want(f.served(e), "inferred_changed: A B C D z > A E C D z?; pending: A B C w > -")
 	f.update(EventUpdate{ID: 1, Round: 1, Close: event.Merged, Into: 2})
-	f.want(f.served(other), servedB+"pending: A B C w > -")
+	f.want(f.served(other), servedB+"budget: A B C w > -")
 	f.want([]any{f.Event(1) == nil, f.attached()[fmt.Sprint(roundID{2, 1}, route.VP("vp"), f.dest("y"))] != ""}, "[true true]")
 }
 

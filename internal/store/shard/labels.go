@@ -273,9 +273,13 @@ func (a *applier) voidProofs(l *EventLedger, before route.Time) {
 	}
 }
 
-// merge hands over all that an open round holds.
+// merge hands over all that an open round holds. Paths are pending only as their round closes, and this is the one way
+// by which they could outlast it. So no open round has any, whatever its planner does.
 func (a *applier) merge(from, to *EventLedger) {
 	for _, acc := range from.accounts {
+		if a.Follows(roster.ThirdVersion) {
+			a.move(from, acc.vp, acc.In(ledger.Pending), ledger.Budget)
+		}
 		paths := acc.all().Clone()
 		passed := roaring.AndNot(paths, to.Account(acc.vp).Paths(ledger.Changed))
 		a.handOver(from, to, acc.vp, paths)
