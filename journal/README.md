@@ -187,5 +187,6 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Telling silence from a rationed refusal](rationed-refusals.md)
 - [How many paths do twelve servers hold?](twelve-servers.md)
 - [What grew with the cluster](growing-with-the-cluster.md)
+- [What belongs in the manual](manual.md)
 - [Open leads](open-leads.md)
 - [A simulator that replied late](late-simulator.md)
