@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -30,7 +31,11 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if ask, ok := req.Any().(*api.GetEventRequest); ok && ask.GetEffect() {
 			top, ask.Top = int(ask.GetTop()), max(ask.GetTop(), impact.RankedInHeadlines)
 		}
-		res, err := next(ctx, req)
+		answer := next
+		if _, ok := req.Any().(*api.GetHistoryRequest); ok {
+			answer = i.desk.withEventsOfPath(next)
+		}
+		res, err := answer(ctx, req)
 		if err == nil {
 			err = i.desk.complete(ctx, req.Any(), res.Any())
 		}
@@ -43,6 +48,31 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			}
 		}
 		return res, nil
+	}
+}
+
+// withEventsOfPath adds to a history the events that moved its path. Each waits for a quorum, so they are read side by side.
+func (d *Desk) withEventsOfPath(history connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		ask := req.Any().(*api.GetHistoryRequest)
+		its, since, until := &api.PathFilter{VantagePoint: ask.GetVantagePoint(), Prefix: ask.GetDestination()}, ask.GetSince(), ask.GetUntil()
+		events := sync.OnceValues(func() ([]uint64, error) { return d.EventsOf(ctx, its, since, until) })
+		go func() {
+			defer func() { _ = recover() }() // the call below gets the panic, or the error
+			_, _ = events()
+		}()
+		res, err := history(ctx, req)
+		ids, failed := events()
+		if err = cmp.Or(err, failed); err != nil {
+			return nil, err
+		}
+		out := res.Any().(*api.GetHistoryResponse)
+		// The history may be the newer of the two.
+		if slices.ContainsFunc(out.GetChanges(), func(c *api.Change) bool { return c.GetEventId() != 0 && !slices.Contains(ids, c.GetEventId()) }) {
+			ids, err = d.EventsOf(ctx, its, since, until)
+		}
+		out.EventIds = ids
+		return res, err
 	}
 }
 
@@ -117,9 +147,6 @@ func (d *Desk) complete(ctx context.Context, request, answer any) (err error) {
 		err = d.AddHiddenHops(ctx, answer.(*api.GetRouteResponse))
 	case *api.ExplainPathRequest:
 		err = d.AddHiddenHops(ctx, answer.(*api.ExplainPathResponse).GetRoute())
-	case *api.GetHistoryRequest:
-		its := &api.PathFilter{VantagePoint: req.GetVantagePoint(), Prefix: req.GetDestination()}
-		answer.(*api.GetHistoryResponse).EventIds, err = d.EventsOf(ctx, its, req.GetSince(), req.GetUntil())
 	case *api.ListChangesRequest:
 		if filter := proto.CloneOf(cmp.Or(req.GetFilter(), &api.PathFilter{})); req.GetPageToken() == "" {
 			filter.VantagePoint = cmp.Or(filter.GetVantagePoint(), req.GetVantagePoint())

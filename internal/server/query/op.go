@@ -136,9 +136,17 @@ func (a *answer) warm(shards []int) {
 		if a.warming[index] != nil || a.store.Remote(index) != "" {
 			continue
 		}
-		wait := sync.OnceValues(func() (route.Time, error) { return a.store.FreshShard(a.ctx, index) })
-		a.warming[index] = wait
-		go func() { _, _ = wait() }() // whoever needs the shard gets the error
+		var asOf route.Time
+		var err error
+		done := make(chan struct{})
+		go func() {
+			asOf, err = a.store.FreshShard(a.ctx, index)
+			close(done)
+		}()
+		a.warming[index] = func() (route.Time, error) {
+			<-done
+			return asOf, err
+		}
 	}
 }
 

@@ -55,7 +55,11 @@ func (s *Service) tryPaths(ctx context.Context, req *api.ListPathsRequest) (*api
 	if len(shards) == 0 { // all are omitted
 		return res, nil
 	}
-	if req.GetEventId() != 0 && req.GetPageToken() == "" {
+	switch {
+	case req.GetPageToken() != "":
+	case len(shards) <= fewShards: // one shard seldom fills a page, and their confirmations share packets
+		a.warm(shards)
+	case req.GetEventId() != 0:
 		a.warm(shards[:1]) // while the catalog is asked for the event
 	}
 	q, err := a.parsePaths(req)

@@ -13,7 +13,7 @@ import (
 // under way share the next. It begins after they have all asked, and is as fresh as one of their own.
 
 const (
-	// fewShards are counted sooner than a reader could wait for its turn.
+	// fewShards can all be asked for each reader.
 	fewShards = 16
 	// countPatience is how long a count waits for the one before, which a shard without a quorum may hold up for seconds.
 	countPatience = 100 * time.Millisecond

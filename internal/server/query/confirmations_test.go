@@ -28,6 +28,17 @@ func (d distant) FreshShard(ctx context.Context, _ int) (route.Time, error) {
 	return asked, ctx.Err()
 }
 
+func TestAPageFromFewShardsWaitsForOneConfirmation(t *testing.T) {
+	w := newWorld(t)
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		page, err := query.New(distant{w.still(), &atomic.Int64{}}).ListPaths(t.Context(), &api.ListPathsRequest{Through: dest(1).String()})
+		if len(page.GetPaths()) != vps || time.Since(began) != 20*time.Millisecond {
+			t.Errorf("%d paths after %v: %v", len(page.GetPaths()), time.Since(began), err)
+		}
+	})
+}
+
 func TestReadersOfManyShardsShareCountsThatBeganAfterTheyAsked(t *testing.T) {
 	w := newWorld(t)
 	req := &api.GetEventRequest{Id: uint64(w.westFails().ID)}
