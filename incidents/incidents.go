@@ -19,8 +19,7 @@ func Play(t *testing.T, program, name string) (string, error) {
 	if err := os.CopyFS(dir, scripts); err != nil {
 		t.Fatal(err)
 	}
-	// An incident goes by the real clock, so it must not inherit a caller's idle priority.
-	out, err := exec.CommandContext(t.Context(), "chrt", "--other", "0", "python3", filepath.Join(dir, "play.py"), program, name).CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), "python3", filepath.Join(dir, "play.py"), program, name).CombinedOutput()
 	return string(out), err
 }
 
