@@ -45,6 +45,9 @@ def _carried() -> list[int]:
 def play() -> Checks:
     provider.start()
     tracked = set(cluster.paths())
+    # Our border prefers its peer, so a half that got there first by the far network would keep that way.
+    network.vtysh("tr", "configure terminal", "ip prefix-list whole permit 0.0.0.0/0 le 24")
+    _configure("tr", f"neighbor {network.ADDRESS['far', 'tr']} prefix-list whole out")
     _configure("cust", "network 198.19.200.192/26")
     network.vtysh("br1", f"clear bgp {network.ADDRESS['peer', 'br1']}")
     time.sleep(25)

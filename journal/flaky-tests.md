@@ -64,3 +64,9 @@ We put the whole lab on one core beside six busy loops, and printed each round. 
 
 Scamper has to use the prober's flow to take the same branches, so it takes a reset that was meant for the prober as the end of its own trace. That was the first guess, and mending it alone changed little.
 The larger loss was of replies, 20 to 40 at a time, and only for TCP. We infer that scamper's packet socket overflowed while it waited for a core. The comparison, its limits and its workload are as before.
+
+## A hijack that went the other way
+
+Running every test by the clock on four busy cores failed only the incident `hijack`: `impact` put 45 of 60 paths on the transit. Ten copies on two cores failed six times.
+The first guess, that BMP had run ahead of forwarding, was wrong: stopping the border's `zebra` for 15 s did not show it. The stored routes did. The missing paths went by the peer, and `impact` was right.
+The transit had also announced the halves to the far network, and our border prefers what its peer brings, so whichever update came first kept the route. The transit now announces them to us alone, and ten copies of ten passed.
