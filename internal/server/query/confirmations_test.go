@@ -72,3 +72,21 @@ func TestReadersOfManyShardsShareCountsThatBeganAfterTheyAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestThePathsOpenEventsAreFoundWithoutWaitingBehindLongAnswers(t *testing.T) {
+	w := newWorld(t)
+	e := w.westFails()
+	other := *e
+	other.ID++
+	w.put(other)
+	synctest.Test(t, func(t *testing.T) {
+		s := query.New(w.still())
+		s.TakeEveryTurn()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		res, err := s.ListEvents(ctx, &api.ListEventsRequest{Filter: &api.PathFilter{VantagePoint: string(vpName(0)), Prefix: dest(4).String()}})
+		if len(res.GetEvents()) != 1 || res.GetEvents()[0].GetId() != uint64(e.ID) {
+			t.Errorf("got %v and %v", res.GetEvents(), err)
+		}
+	})
+}

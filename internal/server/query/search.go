@@ -139,17 +139,26 @@ func (q search) meets(e *event.Event) bool {
 
 // hits returns the events that moved enough paths, with their counts.
 func (a *answer) hits(events []*event.Event, q search) ([]*api.Event, error) {
-	out, err := a.tallied(events, q.filter)
+	all, err := a.sums(events, q.filter)
 	if err != nil || q.least == 0 {
-		return out, err
+		return a.withTallies(events, all), err
 	}
+	// Writing an event out costs far more than counting it, and a path is in few.
+	var likely []*event.Event
+	var sums []tally
+	for i, e := range events {
+		if len(e.Rounds) > 0 || uint32(all[i].Counts.Reported()) >= q.least {
+			likely, sums = append(likely, e), append(sums, all[i])
+		}
+	}
+	out := a.withTallies(likely, sums)
 	enough := func(e *api.Event) bool {
 		if len(e.GetRounds()) == 1 {
 			return e.GetTally().GetReported() >= q.least
 		}
 		return slices.ContainsFunc(e.GetRounds(), func(r *api.Round) bool { return r.GetPaths() >= q.least })
 	}
-	if err := a.countRounds(events, out, q); err != nil {
+	if err := a.countRounds(likely, out, q); err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(out, func(e *api.Event) bool { return !enough(e) }), nil

@@ -146,12 +146,16 @@ func (a *answer) gather(events []*event.Event, f filter) ([]tally, error) {
 // tallied returns the events with their counts.
 func (a *answer) tallied(events []*event.Event, f filter) ([]*api.Event, error) {
 	sums, err := a.sums(events, f)
+	return a.withTallies(events, sums), err
+}
+
+func (a *answer) withTallies(events []*event.Event, sums []tally) []*api.Event {
 	out, origins := make([]*api.Event, len(sums)), a.origins()
 	for i, sum := range sums {
 		out[i] = eventMessage(events[i], origins)
 		out[i].Tally = tallyMessage(sum)
 	}
-	return out, err
+	return out
 }
 
 // talliesAtOnce is how many events' counts are read in one hold. So many make a short answer, which waits for no turn:
@@ -160,20 +164,24 @@ const talliesAtOnce = 128
 
 var tallyOp = newOp("tally", func(r *read, q *tallyQuestion) (*[]tally, error) {
 	dests, err := r.matching(q.Filter)
-	tallies, hold := make([]tally, len(q.Rounds)), r.step
-	if len(q.Rounds) == 1 || q.Filter.empty() && len(q.Rounds) <= talliesAtOnce {
-		hold = r.hold
-	}
+	// One vantage point's part of a ledger that is in memory is as quick. Every path's history asks that of all open events.
+	quick := func(i int) bool { return q.Filter.empty() || q.Filter.VP != "" && q.Rounds[i].Status.Live() }
+	tallies := make([]tally, len(q.Rounds))
 	for i := 0; i < len(tallies) && err == nil; {
+		end, hold := i+1, r.step
+		for quick(i) && end < min(i+talliesAtOnce, len(tallies)) && quick(end) {
+			end++
+		}
+		if len(tallies) == 1 || quick(i) && (q.Filter.VP != "" || len(tallies) <= talliesAtOnce) {
+			hold = r.hold
+		}
 		err = hold(func(s *shard.State) (err error) {
-			if !q.Filter.empty() {
-				tallies[i], err = filteredTally(s, q.Rounds[i], r.sources(q.Filter), dests)
-				err = cmp.Or(err, q.Rounds[i].keptBy(s))
-				i++
-				return err
-			}
-			for end := min(i+talliesAtOnce, len(tallies)); i < end && err == nil; i++ {
-				tallies[i], err = wholeTally(s, q.Rounds[i])
+			for ; i < end && err == nil; i++ {
+				if q.Filter.empty() {
+					tallies[i], err = wholeTally(s, q.Rounds[i])
+				} else {
+					tallies[i], err = filteredTally(s, q.Rounds[i], r.sources(q.Filter), dests)
+				}
 				err = cmp.Or(err, q.Rounds[i].keptBy(s))
 			}
 			return err
