@@ -48,6 +48,15 @@ The other shards' paths are scaled up to the whole cluster. The sighter's are no
 
 One shard with most of a hop's paths can still make a site ten times too large, and the pool never let a site shrink by over half at once. So such a site takes the shards' own count after 3 s.
 
+[`narrow.yaml`](growing-with-the-cluster/narrow.yaml) is the hard case: 64 shards of one vantage point each, and three events that lie at few of them. These are seeds 501 to 512, with only the number of shards asked changed.
+
+| Shards asked | Reached, of 36 | Split in two | Paths reported that never moved | `false_events` |
+|---|---|---|---|---|
+| All | 30 | 1 | 129 | 0 |
+| 16 | 35 | **4** | **161** | 0 |
+
+On twelve servers the link's other direction became an event of its own, where the run before had merged it. One run each cannot say whether that comes of this.
+
 | Option, judged by reading | Why not |
 |---|---|
 | All shards count their paths, and 16 probe | Counting is most of the CPU |
@@ -73,6 +82,17 @@ A refused read has already paid for HTTP and its token. The client sent it again
 
 We had thought that no price was needed, [since a costly read holds its place for longer](overload.md). On a busy server every read does.
 
+### The slowest that were answered
+
+At full size, histories were over half of the reads that took over 100 ms, and pages of paths a quarter. These changes have tests, and were not timed on busy servers.
+
+| Read | It waited for | Now |
+|---|---|---|
+| A history | One quorum for its rows, and then another for its events | Both at once. It asks again only if a row names an event that the list lacks |
+| The same | A turn among the long answers for each open event, so it slowed as they gathered: 1.5 s at the busiest of twelve servers | One hold, and no turn |
+| The same | Writing out every open event, to keep those that have the path: three quarters of that list's CPU | Only those are written |
+| A first page | The first shard's quorum, and then the others' | Up to 16 shards are confirmed at once |
+
 ## Numberings
 
 A follower gets no paths until it has each shard's list of destinations. That is 16 million strings at 64 shards and 40 million at 160, and `bench` began to fetch them as its clock started.
@@ -84,8 +104,19 @@ Updates were sized for IPv6, and now hold 2.4 times as many IPv4 addresses. `ben
 A prober costs about the same at a third of its budget, so it pays for waking. Go's monitor thread took 39% of it: after any system call that the scheduler hears of, it wakes every 20 µs for a while.
 The tunnel's calls now go round the scheduler. Ten probers beside ten old ones took 30.6 ms a second each, against 35.0. We had hoped for 22, but each call to a server still wakes the monitor. Raw sockets are unchanged.
 
+## On real servers
+
+`grow-12.yaml` was run again with all of this but the changes to histories and pages. No read was refused, the undo took 3.5 to 5.8 s, and no promise was broken. Servers took 2.4 to 4.1 cores before the event, against 3.7 to 5.5.
+Neither run was really calm: in the first, a small event had the search at work, and planning took a core more than on three servers.
+
+On five cores here, six servers with 40 shards were no cheaper than before, at 0.4 to 0.7 cores each, and their reads about as slow. That load is too small to have any of these causes.
+[`faults.yaml`](growing-with-the-cluster/faults.yaml) with `--shards 32` kills, pauses and cuts off a leader under load. It broke no promise in 1.4 million results and 76,000 reads. Its link took 15.6 s to reach, and had a duplicate.
+
 ## Still growing
 
+- **First pages all begin at shard 0,** and nine servers of twelve pass them to its leader, which also led the catalog. It spent 0.38 cores on them, and the others 0.1. They could go to any holder.
+- **A short silence costs a cold planner.** Links between busy servers fell silent for long enough to be relayed, which is about half a second, some 100 times. Just after one, both of its servers drew atlases inside their planners, for 5 and 11 s of CPU, and some probers had no orders for 15 s.
+  We take that for elections won by a replica that was not next in line, and so had no atlas ready. Terms were not recorded at those servers.
 - Each shard reads every other's samples: 0.07 cores of a server at full size, and perhaps ten times that at the target.
 - A search by hop may ask every shard.
 - The catalog's leader takes in every shard's minute of delay and loss at once, and holds each sighting against every young event.
