@@ -69,6 +69,8 @@ type network struct {
 	routers map[string]route.Addr
 	// quotas holds the routers that ration their replies.
 	quotas map[route.Addr]*quota
+	// errors, if set, says whether a host has an ICMP error left for a vantage point. A destination's reply to UDP is one.
+	errors func(now time.Duration, on path, hop route.Addr) bool
 	// lossPercent of the probes get no reply.
 	lossPercent int
 	rng         *rand.Rand
@@ -182,6 +184,9 @@ func (n *network) reach(p path, ttl int) route.Addr {
 // answer returns the reply to a probe that ended at a hop, if there is one.
 func (n *network) answer(now time.Duration, on path, p packet.Probe, hop route.Addr) (packet.Reply, bool) {
 	if !hop.Answers() || n.rng.IntN(100) < n.lossPercent || !n.quotas[hop].allows(now) {
+		return packet.Reply{}, false
+	}
+	if n.errors != nil && (hop != p.Dest || !p.Ping && !p.Syn) && !n.errors(now, on, hop) {
 		return packet.Reply{}, false
 	}
 	reply := packet.Reply{ID: p.ID, Dest: p.Dest, From: hop}

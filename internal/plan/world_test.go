@@ -38,6 +38,7 @@ type setup struct {
 	otherFlow bool
 	// A new user has no routes to import, and no table of origins.
 	discovered, noOrigins bool
+	source                packet.Source
 
 	vps, dests, budget, shards int
 	plan                       plan.Config
@@ -157,7 +158,7 @@ func (w *world) addVantagePoint(vp route.VP, m *member) {
 		}
 	}
 	w.agents[vp] = &agent{member: m, core: prober.New(prober.Config{
-		VP: vp, Process: probe.Process{Nonce: 1}, Step: tick,
+		VP: vp, Process: probe.Process{Nonce: 1}, Step: tick, Source: w.cfg.source,
 		Started: func(o probe.Order) { w.started = append(w.started, startedOrder{o, path{vp, numberOf(o.Dest)}, w.now}) },
 	})}
 }

@@ -14,6 +14,7 @@ const (
 	// rationChecks ask it, and at least two must go unanswered.
 	rationChecks = 3
 	// plenty is more replies than Linux gives in a trace's time. A router that has given so many is not asked, so a large hole costs few tests.
+	// Its ration may be new, though. With UDP no later check could tell, so there only the replies since the silence began count.
 	plenty = 16
 )
 
@@ -57,12 +58,13 @@ func (c *Core) awaitsWitnesses(now lease.Mono, j *job) bool {
 		if router == t.dest || !t.reliable(pos) || ttl > route.MaxHops || t.hops[ttl].misses() == 0 {
 			continue
 		}
+		_, given := c.lately.by(router, test.since)
 		if r := test.routers[pos]; r != nil {
 			// One that has answered nothing since may be behind a hole that began just then.
-			if _, n := c.lately.by(router, test.since); n > 0 && r.short() {
+			if given > 0 && r.short() {
 				t.spare.Add(pos)
 			}
-		} else if other, n := c.lately.by(router, j.began-rationStep); n > 0 && n < plenty && c.permitted(other.addr) {
+		} else if other, n := c.lately.by(router, j.began-rationStep); n > 0 && (n < plenty || t.mayPing && given < plenty) && c.permitted(other.addr) {
 			r = &rationTest{}
 			test.routers[pos] = r
 			// The path's own probe goes first. If a reply is left for the others, it would have had one.

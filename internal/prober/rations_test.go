@@ -137,3 +137,20 @@ func TestPingsEndAnOutageOnlyIfItHadTakenThem(t *testing.T) {
 		}
 	}
 }
+
+// Where the routers are short of replies, the datagrams show nothing.
+func TestThreeLostPingsMakeNoBlackHole(t *testing.T) {
+	w, pings := warmWorld(t), 0
+	w.core.cfg.Source = packet.Source{V4: route.Addr{10: 0xff, 11: 0xff, 12: 11, 15: 1}, Flow: packet.DefaultFlow(packet.UDP)}
+	w.answer = func(p packet.Probe) packet.Reply {
+		if p.Ping {
+			pings++
+		}
+		return along(path(map[bool]string{false: "A B", true: "A B C Z"}[p.Ping && pings > 3]))(p)
+	}
+	o := trace(path("A B C Z"))
+	o.Spare.Add(3)
+	if got := w.measure(o).Route; got.Stop == route.Dark {
+		t.Errorf("after %d pings the route is %v", pings, got)
+	}
+}

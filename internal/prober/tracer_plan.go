@@ -338,7 +338,7 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 	for _, slot := range witnesses {
 		tries := (darkProbes + len(witnesses) - 1) / len(witnesses)
 		if slot == farSlot && t.pings {
-			tries += fullTries
+			tries += darkProbes // the datagrams may all have met a ration
 		}
 		t.press(slot, tries)
 		t.stop = route.Dark
