@@ -315,7 +315,8 @@ func (s *State) open(now route.Time, e *api.Event, earlier *Alert) *Alert {
 func (a *Alert) follow(sight *Sight) {
 	e := sight.Event
 	if rounds := int(e.GetRound()) - int(a.Round); rounds > 0 && a.Ended != 0 {
-		a.Lull = max(a.Lull, wire.Time(e.GetBeganAt()).Sub(a.Ended)/time.Duration(rounds))
+		shown := max(wire.Time(e.GetBeganAt()), wire.Time(e.GetOpenedAt())) // the hold must last until the next round can be seen
+		a.Lull = max(a.Lull, shown.Sub(a.Ended)/time.Duration(rounds))
 	}
 	a.Round, a.Ended = e.GetRound(), max(a.Ended, wire.Time(e.GetClosedAt()))
 	a.addShards(sight.Shards)

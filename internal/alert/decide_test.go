@@ -193,6 +193,22 @@ func TestFlapsAreOneAlertWithACount(t *testing.T) {
 	}
 }
 
+// A link inside a tunnel is gone for some seconds before its round is shown.
+func TestAFlapWhoseRoundsAreShownLateOpensTwoAlertsAtMost(t *testing.T) {
+	w := newWorld(t)
+	w.cfg.Hold, w.cfg.Wait = new(5*time.Second), new(time.Duration)
+	e := w.begin(100_000)
+	for range 5 {
+		w.run(8 * time.Second)
+		w.end(e, undone)
+		w.run(12 * time.Second)
+		w.again(e)
+		e.BeganAt = wire.Stamp(w.now.Add(-8 * time.Second))
+	}
+	w.run(time.Minute)
+	w.expect("pager", "opened 1", "closed 1", "opened 1")
+}
+
 func TestSmallEventsAreQuietAndCostNoWrites(t *testing.T) {
 	w := newWorld(t)
 	for range 10 {
