@@ -106,6 +106,25 @@ func TestOneListedPathThatMovesOrGoesDarkIsAnEvent(t *testing.T) {
 	}
 }
 
+// A connection that is reset loses the answer that was on its way.
+func TestAListedPathIsTracedSoonAfterItsOrderWasLost(t *testing.T) {
+	play(t, setup{vps: 1}, func(w *world) {
+		dests := spread(10)
+		w.list(10*second, dests...)
+		w.run(20 * second)
+		for range 2 * second / tick {
+			w.step()
+			w.agents["ams"].answer = nil
+		}
+		w.run(20 * second)
+		for _, d := range dests {
+			if _, longest := w.listedTraces(path{"ams", d}, 10*second); longest > 14*second {
+				w.Errorf("destination %d waited %s", d, longest)
+			}
+		}
+	})
+}
+
 func TestAStaleImportThatOutlivesAListedPathsFirstTraceIsNoEvent(t *testing.T) {
 	stale := path{"bos", 40}
 	truth := func(p path) string {

@@ -26,6 +26,8 @@ const (
 	lapShare = 0.85
 	// lastOrders before an election are the likeliest to be lost. They are given again even if some trace has come since, which may be of a few hops.
 	lastOrders = 3 * time.Second
+	// A trace that other results have overtaken by lostAfter was lost on its way to the prober. Its order would expire only after the shortest interval.
+	lostAfter = 4 * time.Second
 	// catchUpShare of the budget is the most that they take after a pause.
 	catchUpShare = 1.5 * watchlist.MostShare
 )
@@ -36,9 +38,16 @@ type intervals struct {
 	// reserved is the share of the budget that they need, as of listed.
 	reserved float64
 	listed   route.Time
-	// lost holds the paths whose traces brought no result.
-	lost  []routeset.Dest
-	share spend.Share
+	// awaited holds the latest traces, oldest first.
+	awaited []*listedTrace
+	share   spend.Share
+}
+
+// listedTrace is one that has been ordered. It has ended if it has brought a result, or is known to bring none.
+type listedTrace struct {
+	dest          routeset.Dest
+	ordered       route.Time
+	ended, traced bool
 }
 
 // lap goes round the paths of one interval in the order of their numbers. Each one's slot follows from the clock alone, so every leader has the same.
@@ -93,8 +102,10 @@ func (v *Beat) nextListed(now route.Time) (spend.Task, bool) {
 	if now.Sub(w.listed) >= time.Second {
 		v.listLaps(now)
 	}
-	if len(w.lost) > 0 {
-		return spend.TraceTask(term.Pop(&w.lost), 0, probe.Watch), true
+	for len(w.awaited) > 0 && (w.awaited[0].ended || v.LastResult.Sub(w.awaited[0].ordered) > lostAfter) {
+		if first := term.Pop(&w.awaited); !first.traced {
+			return spend.TraceTask(first.dest, 0, probe.Watch), true
+		}
 	}
 	for _, l := range w.laps {
 		for l.next = max(l.next, l.after(now)-l.size); l.next < l.after(now); {
@@ -104,12 +115,9 @@ func (v *Beat) nextListed(now route.Time) (spend.Task, bool) {
 			if measured, _ := v.Routes.Times(d); due < v.p.Start && v.Inherited(d) || due < v.p.Start.Add(-lastOrders) && measured >= due {
 				continue // that leader has had it traced
 			}
-			t := spend.TraceTask(d, 0, probe.Watch)
-			t.Done = func(_ route.Time, f *shard.Finding) {
-				if f == nil {
-					w.lost = append(w.lost, d)
-				}
-			}
+			t, awaited := spend.TraceTask(d, 0, probe.Watch), &listedTrace{dest: d, ordered: now}
+			t.Done = func(_ route.Time, f *shard.Finding) { awaited.ended, awaited.traced = true, f != nil }
+			w.awaited = append(w.awaited, awaited)
 			return t, true
 		}
 	}
