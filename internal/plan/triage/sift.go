@@ -46,6 +46,9 @@ func (p *Triage) sift(now route.Time, v *scene.Vantage, d routeset.Dest, r route
 		return
 	}
 	if !reply.Answers() {
+		if p.hurryRelapse(now, scene.Path{V: v, Dest: d}) {
+			return
+		}
 		s.TTL = 0 // a remap would work back through the silence, a hop at a time
 	}
 	// More mismatches than stale imports give are a sign by themselves.
@@ -64,6 +67,22 @@ func (p *Triage) sift(now route.Time, v *scene.Vantage, d routeset.Dest, r route
 			v.TraceLater(s)
 		}
 	})
+}
+
+// hurryRelapse has a silent path traced if an outage has lately had it, and reports whether one has. A few such go before all other work.
+// Its likes are not asked: at three probes each they would swamp the urgent queue, while the paths are presumed back.
+func (p *Triage) hurryRelapse(now route.Time, o scene.Path) bool {
+	switch {
+	case !slices.ContainsFunc(p.scene.Ended(), func(e *scene.Footprint) bool { return e.Dark && e.LeftUntraced(o) }):
+		return false
+	case !o.V.IsBusy(o.Dest) && spend.Allow(&p.at(o.V).hurried, now, hurriedShare*float64(o.V.Budget())):
+		t := spend.TraceTask(o.Dest, 0, probe.Triage)
+		t.Spreads, t.Sifted, t.Ahead = true, true, true
+		o.V.Urge(t)
+	default:
+		o.V.TraceSoon(now, spend.Suspect{Dest: o.Dest}, route.Silent)
+	}
+	return true
 }
 
 // mismatch is a reply in place of a path's hop.
@@ -147,5 +166,5 @@ func (p *Triage) likes(v *scene.Vantage, d routeset.Dest, ttl int, hop route.Add
 	return likes
 }
 
-// siftShare of the budget is the most mismatches whose likes are asked.
-const siftShare = 0.04
+// siftShare of the budget is the most mismatches whose likes are asked, and hurriedShare the most that are traced first, for about 16 probes each.
+const siftShare, hurriedShare = 0.04, 0.005

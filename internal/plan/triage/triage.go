@@ -62,8 +62,8 @@ type tray struct {
 	gaps  gaps
 	// heard is noteHeard's.
 	heard map[routeset.Dest]probe.TTLSet
-	// sifted is the time until which its rate of sifting is spent.
-	sifted route.Time
+	// sifted is the time until which its rate of sifting is spent, and hurried that of the traces which go first.
+	sifted, hurried route.Time
 	// reviewed is the last turn at which its outages were looked at again.
 	reviewed int64
 }
