@@ -130,6 +130,9 @@ func (p *Planner) Describe(origins *asn.Table, weights *catalog.Weights) {
 // Watch gives the planner the watchlist. It may be called with the same one again.
 func (p *Planner) Watch(list *watchlist.List) { p.term.Watchlist = list }
 
+// Discount names the destinations that only a foreign route's alert tracks. What becomes of them begins no event.
+func (p *Planner) Discount(passing []route.Addr) { p.term.Passing = passing }
+
 // ShareWith says that at least so many shards have come to probe, and so share each router's cap.
 func (p *Planner) ShareWith(shards int) { p.term.Shards = max(p.term.Shards, shards) }
 

@@ -27,6 +27,7 @@ type Term struct {
 	Origins    *asn.Table
 	Weights    *catalog.Weights
 	Watchlist  *watchlist.List
+	Passing    []route.Addr
 	Start      route.Time
 	// Shard is its number, and shards how many share each router's cap.
 	Shard, Shards int

@@ -143,6 +143,10 @@ func (p *Triage) rule(now route.Time, c *looseChange, j spend.Job) {
 	if c.back = (v.Retraces(c.Stored, looseLife) || p.undo.MissedByUndone(c.Change)) && c.Old.Equal(stored) && !p.leavesDetour(c); c.back {
 		c.Stale = true
 	}
+	// A foreign route's target goes dark as that route ends.
+	if slices.Contains(p.Passing, p.Table.Addr(c.Dest)) {
+		c.Stale, c.unsure = true, false
+	}
 	// A path that has only just been measured, or that joins a link which none had, has not merely been corrected.
 	c.sight = !c.Stale && (j.Spreads || !c.Imported || c.New.Stop.Broken() && c.New.Stop != route.Dark || p.unusual(c) || len(p.evidence.Novel(c.Zones[0])) > 0 && p.evidence.Heard(c.Spell().Departure()) != 0)
 	if c.Old.Stop == route.Dark && (c.New.Stop == route.Dark || c.New.Stop == route.Gap) && !slices.ContainsFunc(c.Zones[0].Old, route.Addr.Answers) {

@@ -90,6 +90,7 @@ func (l *Leader) learn(now route.Time) {
 	if own, ok := p.Planner.(ownPlanner); ok {
 		own.ShareWith(n.placement.Span)
 		own.Watch(n.watchlist)
+		own.Discount(n.passing)
 	}
 	if n.rules.ExcludedVersion > p.excluded {
 		p.excluded = n.rules.ExcludedVersion

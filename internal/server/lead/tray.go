@@ -38,6 +38,7 @@ type news struct {
 	origins   *asn.Table
 	weights   *catalog.Weights
 	watchlist *watchlist.List
+	passing   []route.Addr
 	hints     []catalog.Hint
 	edits     []*edit.Edit
 	common    []route.Addr
@@ -88,7 +89,7 @@ func (l *Leader) Brief(cat *catalog.State) {
 	}
 	first := t.news.rules == nil
 	t.news.rules, t.news.origins, t.news.weights, t.news.hints = cat.Rules(), cat.Origins(), cat.Weights(), cat.Hints()
-	t.news.watchlist = cat.Watchlist()
+	t.news.watchlist, t.news.passing = cat.Watchlist(), cat.Passing()
 	t.news.edits, t.news.common, t.news.briefed = cat.Edits(), cat.Common(), true
 	t.news.placement, t.news.forgotten = cat.Placement(), cat.ForgottenEdits()
 	t.news.removalsAfter, t.news.removals = cat.Removals()

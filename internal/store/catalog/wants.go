@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/codec"
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/target"
 )
@@ -16,6 +17,20 @@ const AlertKey = "bgp/targets"
 
 // Wanted returns who wants each destination, for reading only. It is nil until an entry has had Wants.
 func (s *State) Wanted() *target.Book { return s.wanted }
+
+// Passing returns the addresses that only an alert tracks.
+func (s *State) Passing() (addrs []route.Addr) {
+	var targets []string
+	if stored := s.Setting(AlertKey); stored == nil || s.wanted == nil || codec.Unmarshal(stored, &targets) != nil {
+		return nil
+	}
+	for _, text := range targets {
+		if addr, err := route.ParseAddr(text); err == nil && s.wanted.Wants(addr).Passing() {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
 
 // source tells who made an entry by what it counts on.
 func (e *Entry) source() target.Source {
