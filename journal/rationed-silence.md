@@ -77,3 +77,22 @@ Either it was luck, or another change took it back.
 The first version of the lane took part in the draw even with nothing to do, which changed the random stream, and at least two stories of overlapping events failed.
 They pass again now that it joins only when it has work. That is luck and no proof: `TestPathsThatComeBackToAnotherFailureAreReportedInThatOne`
 fails on 12 of 40 seeds at `1fb2b1e`, and the suite plays two.
+
+## A ration that has only just begun
+
+With probers of UDP, and Linux's default limits switched on in a sound network, 5 of 9 runs on real routers had a false event of about 100 inferred paths, which paged.
+
+Every false `dark` trace was made in the first three seconds of the ration. The prober [tests the routers](silent-witnesses.md) whose silence makes a route dark, but spared one that had given 16 replies since 2 s before the trace.
+Those replies were from before the ration. It now counts only those since the silence began.
+
+One such trace was enough, since the confirming check and the roll call are datagrams too, and meet the same rations. That is still so: **the trace is the only guard.**
+With 4% loss and 300 probes a second, three lost pings then made an event now and then. A silence that rests on pings alone now takes six, as any other does.
+
+| Runs with a false event | Before | Replies since the silence | And six pings |
+|---|---|---|---|
+| `TestLinuxsRationsMakeNoEventForProbersOfUDP`, budget 100 | 21 of 30 | 0 of 40 | |
+| The same at 300 | 20 of 30 | 0 of 40 | |
+| At 300, with 4% loss, for 4 minutes | not run | 2 of 24 | 0 of 24 |
+| Real routers | 5 of 9 | 0 of 6 | not run |
+
+The other way, a ping as each check's last probe, would guard the roll call too. It was not built: a ping is another flow, and may go round a hole.
