@@ -37,6 +37,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Everything that 0.2.0 fixed](fixed-in-format-2.md)
 - [Cuts that a roll call does not see](small-cuts.md)
 - [Roll calls when samples are silent](silent-samples.md)
+- [Tracing a relapse before all else](silence-first.md)
 - [Sixteen trials at once](sixteen-trials.md)
 - [Withholding a small event's inferences](withheld-inferences.md)
 - [Claims and their evidence](claims-and-evidence.md)

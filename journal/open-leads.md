@@ -4,10 +4,8 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Promises**
 - On real servers, `bad-day.yaml` with seeds 66001, 67001, 67002 and 67012 each showed a repair as an event, of up to 52,049 paths.
-- **A missed page.** On five servers, a black hole of 1,440 paths came back 29 s after its round had closed, as one server was cut off one way for 5 s. It lasted 25 s, and got no round or alert. Three of its nine dark traces were given to the closed round, and five were ruled corrections.
-  Its paths stayed presumed back for 18 s of that. This was one run, at `e0e4fe8a`, and ten shorter plays did not repeat it. At `2e7f8d2f` the same seed opened a second round after 13 s.
-- The same independent check found no lost, misordered, stale or unaccounted answer, and no probe over budget, under kills, pauses, cuts, wipes and an upgrade from 0.4.0. It found three lesser faults:
-  while probers' connections were being reset, paths on a watchlist's 10 s waited up to 20 s; `audit -seed 902` failed check 4i twice on a loaded machine, and had passed before the search was made cheaper; and at `a28d8692` one of 3,337 event routes gave the old route as the new.
+- The same independent check found no lost, misordered, stale or unaccounted answer, and no probe over budget, under kills, pauses, cuts, wipes and an upgrade from 0.4.0. Two lesser faults are left:
+  `audit -seed 902` failed check 4i twice on a loaded machine, and had passed before the search was made cheaper; and at `a28d8692` one of 3,337 event routes gave the old route as the new.
 - Planners still fill their cores in `bad-day.yaml`. One that falls behind now [sheds optional work](deadline.md), which has not run on starved real servers.
 - `faults.yaml` with seed 4 ends with one of `late_closings`, for a repair 2 s before all servers are killed. That was on starved cores, with `aa9754b6` too.
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
@@ -22,25 +20,21 @@ Faults that independent models saw while testing format 3, and that have neither
 - Drawn seeds 64019 and 64023 had one `wrong_current` each at `bbbcbcd2`, and some stale imports near an event now show as `changed`, which the scorer does not count.
 - On Linux routers, an undo left 10,844 paths suspected at a vantage point that its event had never moved, and 0.4% were current a minute later. Their routes had been discovered just before the event, which is probably why.
 - On Linux routers, an outage of 10,896 paths was routed round after 15 s. Its alert had no update for 200 s, and 2,329 of its paths made a second event.
+- With `feeds: own` at a budget of 24, an undo's looks can [swamp the urgent queue](silence-first.md#what-is-left), and a flap's next round is then missed (1 of 21).
+- After a rationed refusal's repair, a path to a silent destination was once still stored as broken 40 s later, in a story with another random stream.
 - A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`.
 
 **Routers' feeds**
 - With `feeds: own`, [real servers](full-size-runs.md#without-and-with-routers-feeds) had 4 false events on one seed, and 4 false proofs on another. [Simulated runs](bgp-as-a-source.md) had small false events of stale imports, a false proof, and second events for links that flap between ASes. With `home`, fewer events were reached than with none.
 - Three faults that Linux routers showed in finding paths by BGP are mended, but have no test.
-- A hidden link that flapped every 10 s opened three alerts, where the manual promises two at most (1 run of 2).
 
 **Alerts**
 - Discovery's estimate of the time left was 2.7 times too long, on a discovery of 80 s.
-- A foreign route's target can go dark when the route is withdrawn, and stays for about a minute if BMP reconnects then. It is not counted as cut off, but by reading, with eight vantage points or more its paths could still make an event that pages.
 - After a relapse, an alert was still open 120 s after the repair in 2 runs of 5. That may be the longer hold after a lull.
 - An outage on a path that went straight from a reroute into a hole named a link that does not exist (once).
 
 **The watchlist and exposure**
 - With probers of UDP behind Linux's rations, the loss of one address was inferred for all 130 paths behind the break (`default-rations-udp`, 2 runs of 3).
-- With nothing broken, probers of UDP behind Linux's default ICMP limits made a false event in 2 runs of 4. The README has it under `alert-outlasts-rations`, whose test does not play it. It was not traced.
-  In one, a single `changed` path drew 111 `inferred_changed`, of 156 paths. The event was shown within a minute, called up to 11 paths unreachable "as in a tunnel", paged under a rule for moved paths, and was still open at 200 s. The other two runs each left one sound path as cut off. The build before this work called 50 to 60 paths cut off, in 2 runs of 2.
-  At `e0e4fe8a`, at a load of about 190 on 32 cores, both of two more runs paged, for about 120 paths of which 1 and 3 were `changed`. One also paged under an outage rule. Whether the load or the later changes to triage made it likelier is not known.
-  To play it, start the incidents' provider with `--protocol udp` and the networks 0 to 29, 180 to 189 and 200 to 211. Begin a `Ration` on `p1`, `br1`, `peer`, `tr`, `far`, `cust` and `dst`, and wait 160 s.
 - If a branch drops only some prefixes, other vantage points' paths to those destinations are not exposed. That needs the round's destinations from all shards.
 - A prober of 0.4.0 ignores a row's packets, and coverage does not say so.
 - A row with an address inside a listed prefix matches nothing unless that is the address probed. A watchlist in `lists` that does not fit is logged every second, and is no problem in `status`.

@@ -83,7 +83,7 @@ fails on 12 of 40 seeds at `1fb2b1e`, and the suite plays two.
 With probers of UDP, and Linux's default limits switched on in a sound network, 5 of 9 runs on real routers had a false event of about 100 inferred paths, which paged.
 
 Every false `dark` trace was made in the first three seconds of the ration. The prober [tests the routers](silent-witnesses.md) whose silence makes a route dark, but spared one that had given 16 replies since 2 s before the trace.
-Those replies were from before the ration. It now counts only those since the silence began.
+Those replies were from before the ration. With UDP it now counts only those since the silence began. Doing so for every protocol was tried: it costs tests in each large hole, and there [a contrast](../internal/plan/README.md#from-a-mismatch-to-a-site) guards silent destinations already.
 
 One such trace was enough, since the confirming check and the roll call are datagrams too, and meet the same rations. That is still so: **the trace is the only guard.**
 With 4% loss and 300 probes a second, three lost pings then made an event now and then. A silence that rests on pings alone now takes six, as any other does.

@@ -27,6 +27,7 @@ var issues = map[string]show{
 	"open-after-repair":         goTest("internal/plan", "TestALinkIsSeenMendedThoughALaterChangeKeepsItsPathsAway"),
 	"rationing-host-goes-dark":  goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":      goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
+	"outage-waits-its-turn":     goTest("internal/plan", "TestANewBlackHoleAmidOtherWorkIsShownSoon"),
 	"over-hop-cap":              goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 
 	"hidden-link-lacks-dark-paths": goTest("internal/server", "TestAHiddenLinksEventHasThePathsThatWentDarkBeforeTheIGPNoticed"),
