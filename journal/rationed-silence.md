@@ -93,6 +93,6 @@ With 4% loss and 300 probes a second, three lost pings then made an event now an
 | `TestLinuxsRationsMakeNoEventForProbersOfUDP`, budget 100 | 21 of 30 | 0 of 40 | |
 | The same at 300 | 20 of 30 | 0 of 40 | |
 | At 300, with 4% loss, for 4 minutes | not run | 2 of 24 | 0 of 24 |
-| Real routers | 5 of 9 | 0 of 6 | not run |
+| Real routers | 5 of 9 | 0 of 6 | 0 of 4 |
 
 The other way, a ping as each check's last probe, would guard the roll call too. It was not built: a ping is another flow, and may go round a hole.
