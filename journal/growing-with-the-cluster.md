@@ -111,6 +111,7 @@ Neither run was really calm: in the first, a small event had the search at work,
 
 On five cores here, six servers with 40 shards were no cheaper than before, at 0.4 to 0.7 cores each, and their reads about as slow. That load is too small to have any of these causes.
 [`faults.yaml`](growing-with-the-cluster/faults.yaml) with `--shards 32` kills, pauses and cuts off a leader under load. It broke no promise in 1.4 million results and 76,000 reads. Its link took 15.6 s to reach, and had a duplicate.
+With 16 shards and the last of these changes it broke none either, and took 3.1 s. That link lies at two vantage points, so a call of 16 shards may have missed one. We did not look.
 
 ## Still growing
 
