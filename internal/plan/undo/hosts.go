@@ -6,6 +6,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/site"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -66,7 +67,7 @@ func (e *Panel) findHosts() {
 		if len(homes) > 0 {
 			hosted++
 		}
-		if slices.ContainsFunc(hosts, (*scene.Footprint).EndsSlowly) && slices.ContainsFunc(homes, func(r route.Route) bool { return !a.Holds(d, r) }) {
+		if slices.ContainsFunc(hosts, (*scene.Footprint).EndsSlowly) && slices.ContainsFunc(homes, func(r route.Route) bool { return !a.failsAtHome(d, r, hosts) }) {
 			slow++
 		}
 		for _, o := range hosts {
@@ -79,6 +80,16 @@ func (e *Panel) findHosts() {
 		h.Host = largest.ID
 		e.NoteHost()
 	}
+}
+
+// failsAtHome reports whether a path's home crosses a site of it that has failed, which no repair would explain.
+// A hop that its hosts took it off does not count. If it was never traced onto their detour, it seems to leave that for any third way.
+func (a *looker) failsAtHome(d routeset.Dest, home route.Route, hosts []*scene.Footprint) bool {
+	return slices.ContainsFunc(a.Parts(), func(t *site.Part) bool {
+		cell := t.Site.Cell
+		failed := a.e.Cuts() || cell.Wide() && t.Site.Empty()
+		return failed && t.Includes(d) && cell.Holds(home) && !slices.ContainsFunc(hosts, func(o *scene.Footprint) bool { return o.TakesOff(cell.Hop) })
+	})
 }
 
 // visit traces a path of a forming event to see whether it has gone home from its host, if it is time for that.
