@@ -64,3 +64,24 @@ func TestAnEventWhoseFewTracesAllFindItsHostsPathsHomeIsNeverShown(t *testing.T)
 		t.Error("it was shown")
 	}
 }
+
+// Routers that converge back empty small hops for a moment, and a further round would be shown at once.
+func TestASmallSiteIsNoFurtherRoundWhileAnotherEventIsRepaired(t *testing.T) {
+	for name, c := range map[string]struct {
+		repaired     time.Duration
+		paths, round int
+	}{
+		"a small site":           {5 * time.Second, 100, 1},
+		"a large one":            {5 * time.Second, 10_000, 2},
+		"the repair is long ago": {40 * time.Second, 100, 2},
+	} {
+		d := failedOnce(t)
+		began := d.now.Add(-2 * time.Minute)
+		other := &event.Event{ID: 2, Round: 1, Status: event.Undone, FirstSeen: began, Began: began, Opened: began, Closed: d.now.Add(-c.repaired)}
+		d.Pool = pool.New(config, []*event.Event{d.log[1], other}, 2, d.now)
+		d.sight(false, pool.Roll{Paths: c.paths, Count: emptied.Count}, pool.Votes{})
+		if forms := d.log[3] != nil && d.log[3].Status == event.Forming; d.log[1].Round != c.round || forms != (c.round == 1) {
+			t.Errorf("%s: the first event is in round %d, want %d, and the new one is %+v", name, d.log[1].Round, c.round, d.log[3])
+		}
+	}
+}
