@@ -54,3 +54,29 @@ func TestARepairIsSeenIfOnlyTheLesserShardGetsThroughIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUndoWaitsOnlyForASiteThatCanProveStuck(t *testing.T) {
+	for paths, want := range map[int]event.Status{20: event.Undone, 2000: event.Open} {
+		d := newDesk()
+		mended, late := cause.NewSite(cause.Cell{Hop: addr(22)}, d.now), cause.NewSite(cause.Cell{Hop: addr(72)}, d.now)
+		mended.Paths, mended.Moved, late.Paths, late.Moved = 10_000, 10_000, paths, paths
+		mended.First.Moved, late.First.Moved = 20, 20
+		evidence, err := codec.Marshal([]cause.Site{mended, late})
+		if err != nil {
+			t.Fatal(err)
+		}
+		d.log[1] = &event.Event{ID: 1, Round: 1, Status: event.Open, FirstSeen: d.now, Began: d.now, Opened: d.now, Evidence: evidence}
+		d.Pool = pool.New(config, []*event.Event{d.log[1]}, 1, d.now)
+		for i := range 12 {
+			tally := pool.Tally{Event: 1, Round: 1, Paths: 10_000 + paths, Back: 20, Hosting: pool.Hosting{Mended: true}}
+			if i == 0 {
+				tally.Away, tally.Sites = 1, []pool.SiteTally{{Site: late.ID, Paths: paths, Moved: paths, Away: 1}}
+			}
+			d.send(0, pool.Report{Tallies: []pool.Tally{tally}})
+			d.pass(time.Second / 2)
+		}
+		if got := d.log[1].Status; got != want {
+			t.Errorf("one look found a site of %d paths away: it is %s, want %s", paths, got, want)
+		}
+	}
+}
