@@ -167,15 +167,26 @@ func (p Part) ases() (ases []route.ASN) {
 
 // Explains reports whether most of a cause's paths have left or joined a part's border, and can have moved with the others.
 func (r Pace) Explains(part Part, c Cause) bool {
+	// Two links of one border may fail one after the other.
+	return r.fits(part, c) && (c.share(func(p *Place) float64 { return one(p.dead()) }) <= most || part.decided())
+}
+
+// Claims reports whether a part is a better cause of a place than the first of the parts that has it.
+// If it lacks that one's root and came well after it, even a link that may have failed by itself is nearer to its own border.
+func (r Pace) Claims(part Part, p *Place, parts []Part) bool {
+	if len(parts) > 0 && slices.Contains(parts[0].Cause, p) {
+		return false
+	}
+	return r.Explains(part, Cause{p}) || len(parts) > 0 && r.fits(part, Cause{p}) && p.Seen.Sub(parts[0].Seen()) > atOnce
+}
+
+func (r Pace) fits(part Part, c Cause) bool {
 	// A path that was never traced onto the detour shows the border as lost when that detour fails.
 	has := func(p *Place) float64 {
 		return p.share(part.Root) * one(!p.drops() && (part.Root.Joined || !part.leadsTo(p, fair)))
 	}
 	if !part.Root.IsBorder() || c.share(func(p *Place) float64 { return p.share(part.Root) }) <= most || c.share(has) <= most {
 		return false
-	}
-	if c.share(func(p *Place) float64 { return one(p.dead()) }) > most && !part.decided() {
-		return false // two links of one border may fail one after the other
 	}
 	// A small part may be found long after the rest, but not long before.
 	inTime := r.InTime(c, part.Cause, betweenASes) || 3*c.Moved() < part.Moved() && c.Seen() > part.Seen() && r.InTime(c, part.Cause, inTheDark)

@@ -120,3 +120,17 @@ func TestANewBorderExplainsOnlyPathsThatComeToIt(t *testing.T) {
 		t.Error("a site that is there by chance can draw others in")
 	}
 }
+
+// The sessions of a border can each be dead at the first look, as a failed link is.
+func TestALateLinkGoesToTheEventOfItsBorderRatherThanOfItsAS(t *testing.T) {
+	link := dead(24, via(11, 23, 24, 28, 81), via(11, 23, 25, 28, 81))
+	sessions := dead(22, via(11, 21, 22, 41, 91), via(11, 51, 52, 91)).Divide(traffic)[0]
+	for after, want := range map[time.Duration]bool{time.Second: false, 8 * time.Second: true} {
+		other := dead(27, via(11, 26, 27, 42, 91), via(11, 51, 52, 91))[0]
+		other.Paths, other.Moved, other.Seen = 500, 500, dawn.Add(after)
+		parts := slices.Concat(link, cause.Cause{other}).Divide(traffic)
+		if pace := cause.Pace(time.Minute); pace.Claims(sessions, other, parts) != want || pace.Claims(sessions, link[0], parts) {
+			t.Errorf("%v after the link, want the border to claim it: %t", after, want)
+		}
+	}
+}

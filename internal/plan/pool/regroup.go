@@ -143,7 +143,7 @@ func (p *Pool) regroup(now route.Time, f *file) {
 		}
 		theirs, rest := f.cause.Sort(func(at *cause.Place) bool {
 			early := at.Seen < o.Began.Add(-cause.EarlySign/2) // its proofs would be older than the round
-			return !early && (len(f.parts) == 0 || !slices.Contains(f.parts[0].Cause, at)) && pace.Explains(o.parts[0], cause.Cause{at})
+			return !early && pace.Claims(o.parts[0], at, f.parts)
 		})
 		if len(theirs) > 0 && len(rest) > 0 && o.sites()+len(theirs) <= mostSites && (o.Status == event.Open || f.Status == event.Forming) {
 			p.pass(now, f, o, theirs)
