@@ -42,6 +42,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Withholding a small event's inferences](withheld-inferences.md)
 - [Claims and their evidence](claims-and-evidence.md)
 - [Telling a repair from a failure](undo-and-repair.md)
+- [Repairs shown as events, and events that share sites, at full size](repairs-at-full-size.md)
 - [One closing rule: a repair needs a reply from the lost hops](one-closing-rule.md)
 - [Presuming paths back after an undo](presumed-back.md)
 - [Where a path was, after its event has gone](homes.md)
