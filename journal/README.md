@@ -22,6 +22,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [What one vantage point learns, all use](pooled-classes.md)
 - [The paths at no site](candidates.md)
 - [What the search costs](search-cost.md)
+- [Letting the search bid for probes](bids.md). Tried, and kept as a patch.
 - [Sites that take another event's paths](others-paths.md)
 - [The audit](audit.md)
 - [Locating an event](locating.md)
