@@ -11,6 +11,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
 - In two of those six, seeds 74100 and 74104, the core link was not reached in 120 s. Release 0.4.0 misses it on 74104 too (recall 0.972 against 0.968), and has not run on 74100.
 - `audit -seed 90419` fails check 4i: three events that are still open at its end have 9 to 35 paths left as `budget`. A rolling upgrade from 0.4.0, seed 771302, left two. That run also failed check 4o, for a proof whose prober was wiped before it logged the acknowledgement: the audit's gap, since its tap has the trace.
+- In one record of three servers at `164734bd`, a prober had no acknowledgement for 19.9 s around one server's stop, and one of 2,508 event routes, of a path that was imported again and again, had the detour as its old route and home as its new one. Neither was traced.
 - In one record of five servers, 39% of the checks near a failover were made again, against 26% at other times.
 - A prober that stops sending, and falls silent just before it would say so, keeps current routes for up to 10 s.
 

@@ -75,5 +75,5 @@ Going further means dating that wait from the first silent check, 2 to 3 s earli
 | Fault | Cause | Fix |
 |---|---|---|
 | A link in a tunnel that flapped every 10 s opened three alerts, with a hold of 5 s | A lull was measured to the next round's first sign, and such a round is shown several seconds after that. Twice the lull was still too short | It is measured until the round is shown. An outage with no event still goes by its first dark trace |
-| Paths on a watchlist's 10 s waited 20 s while connections were reset | A lost order was given again only when it expired, after 10 s | It is given again once other results have overtaken it by 4 s. A story's longest wait fell from 17 s to under 14. A trace that takes over 4 s is now made twice |
+| Paths on a watchlist's 10 s waited 20 s while connections were reset | A lost order was given again only when it expired, after 10 s | It is given again once other results have overtaken it by 4 s. A story's longest wait fell from 17 s to under 14, and it was 12.8 s in one run of real servers under resets. A trace that takes over 4 s is now made twice |
 | A foreign route's target that went dark with its route made an outage event at 12 vantage points | The planner knew nothing of who wants a destination | The change of an address that only an alert tracks is never put to the pool. An event that others begin can still take it. A filter in the rules was rejected: the target is untracked by the time that they may look |
