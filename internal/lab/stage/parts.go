@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/api"
@@ -13,6 +14,8 @@ import (
 const (
 	// startLabel is the label through which the first part tells the others when to start, by the cluster's clock.
 	startLabel = "bench_starts"
+	// loadedLabel marks the first vantage point of a part that has imported its routes.
+	loadedLabel = "bench_loaded"
 	// startNotice leaves every part time to see it.
 	startNotice = 5 * time.Second
 	// partsPatience bounds the wait for the other parts, which people start by hand.
@@ -46,6 +49,27 @@ func (s *Stage) checkEmpty(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// awaitLoads returns once every part has imported its routes. Imports give way to probing, so an early part's probers would starve them.
+func (s *Stage) awaitLoads(ctx context.Context) error {
+	if len(s.Others) == 0 {
+		return nil
+	}
+	s.Sayf("waiting for the other parts to load")
+	loaded := &api.SetVantagePointsRequest{Names: []string{string(s.Net.VPs[0].Name)}, Labels: map[string]string{loadedLabel: "yes"}}
+	if _, err := s.Client.SetVantagePoints(ctx, loaded); err != nil {
+		return err
+	}
+	return s.await(ctx, "the other parts' routes", partsPatience, func(ctx context.Context) error {
+		list, err := s.Client.ListVantagePoints(ctx, &api.ListVantagePointsRequest{})
+		done := slices.DeleteFunc(list.GetVantagePoints(), func(vp *api.VantagePoint) bool { return vp.Labels[loadedLabel] == "" })
+		if len(done) == s.cfg.Part.Of {
+			return nil
+		}
+		Sleep(ctx, startNotice/2) // the list is long
+		return errors.Join(err, fmt.Errorf("%d of %d parts have loaded", len(done), s.cfg.Part.Of))
+	})
 }
 
 // meetOthers returns at the same moment in every part, give or take the time of one call.

@@ -236,6 +236,9 @@ func (s *Stage) Start(ctx context.Context) error {
 	if err := s.await(ctx, "the simulator", patience, s.sim.listening); err != nil {
 		return err
 	}
+	if err := s.awaitLoads(ctx); err != nil {
+		return err
+	}
 	s.Sayf("loaded in %.1f s; starting %d probers", s.Load.Seconds(), len(s.Net.VPs))
 	if s.cfg.Token != "" {
 		name := "bench" + strconv.Itoa(s.cfg.Part.N)
