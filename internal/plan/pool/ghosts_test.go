@@ -85,3 +85,20 @@ func TestASmallSiteIsNoFurtherRoundWhileAnotherEventIsRepaired(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallLoopIsShownOnlyIfItOutlastsAnotherEventsRepair(t *testing.T) {
+	d := newDesk()
+	began := d.now.Add(-2 * time.Minute)
+	other := &event.Event{ID: 1, Round: 1, Status: event.Undone, FirstSeen: began, Began: began, Opened: began, Closed: d.now}
+	d.Pool = pool.New(config, []*event.Event{other}, 1, d.now)
+	d.sightAt(d.now, via(11, 21, 22, 24, 91), route.Route{Hops: via(11, 21, 23, 21, 23).Hops, Stop: route.Loop}, pool.Roll{Paths: 20, Count: emptied.Count})
+	for _, want := range []event.Status{event.Forming, event.Open} {
+		for range 8 {
+			d.send(0, pool.Report{Tallies: []pool.Tally{{Event: 2, Round: 1, Paths: 40, Away: 4}}})
+			d.pass(time.Second)
+		}
+		if got := d.log[2].Status; got != want {
+			t.Fatalf("%v after the repair it is %s, want %s", d.now.Sub(other.Closed), got, want)
+		}
+	}
+}
