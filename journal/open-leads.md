@@ -4,6 +4,7 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Promises**
 - On real servers, `bad-day.yaml` with seed 67012 showed a second round of the link 44 s after its repair, which [is not explained](repairs-at-full-size.md#what-is-left). The fixes for the other repairs that were shown as events have not run on real servers.
+  In `eval`, that seed's peering was still open 44 s after its undo, though every look found its path back.
 - The same independent check found no lost, misordered, stale or unaccounted answer, and no probe over budget, under kills, pauses, cuts, wipes and an upgrade from 0.4.0. Two lesser faults are left:
   `audit -seed 902` failed check 4i twice on a loaded machine, and had passed before the search was made cheaper; and at `a28d8692` one of 3,337 event routes gave the old route as the new.
 - Planners still fill their cores in `bad-day.yaml`. One that falls behind now [sheds optional work](deadline.md), which has not run on starved real servers.
