@@ -33,7 +33,7 @@ At full size, the last row's build reached 5 of 5 on seed 67013, as `3eb25180` d
 The de-peering was reached after 53 s against 81, and the peering after 43.5 against 30. The de-peering's undo took 18.5 s against 15.5, and one router had 3,559 probes in a second against 3,229. That build also had the day's changes to roll calls.
 
 Seed 67012 ran for 190 s with all five changes and the first patch below, and has no baseline in `eval`. It reached 5 of 5, with no repair shown as an event and no swallowing over 0.002.
-It had 10 duplicates, 2 `false_changed` and 2 `late_closings`. **Its peering was still open 44 s after the undo,** with every look back, and 28 emptied sites that had been found away and not back since. That was not traced.
+It had 10 duplicates, 2 `false_changed` and 2 `late_closings`. **Its peering was still open 44 s after the undo,** with nine looks in ten back. The rest were at 28 emptied sites that no path returned to, and each dip below three in four began its wait again. Whose sites those are was not traced.
 
 ## What was not merged
 
