@@ -95,3 +95,21 @@ func TestAPathThatOnlyTheShardHasListedIsTakenUpAfterAMerge(t *testing.T) {
 		})
 	})
 }
+
+func TestNoPathWaitsForGoodWhileSomeOthersKeepComingBack(t *testing.T) {
+	moved := func(p path) bool { return p.origin()%4 == 0 }
+	for _, flapping := range []int{1, 6} {
+		t.Run(fmt.Sprint(flapping, " in 10"), func(t *testing.T) {
+			play(t, setup{dests: 200, budget: 50}, func(w *world) {
+				w.run(warmUp)
+				w.reroute(func(p path) bool { return moved(p) && p.dest%10 >= flapping }, "w2", "d1 d2")
+				back := w.reroute(func(p path) bool { return moved(p) && p.dest%10 < flapping }, "w2", "d1 d2")
+				id := w.awaitEvent(20*second, 1)
+				w.awaitReach(20*second, id, moved)
+				back()
+				w.awaitPaths(2*time.Minute, id, func(p path) bool { return w.state(id, p) != ledger.Budget })
+				w.awaitStatus(0, id, event.Open)
+			})
+		})
+	}
+}

@@ -38,6 +38,10 @@ func (a *Account) write(now route.Time, moves []shard.Move, batch, last bool) []
 	if untold := a.stays.untold; untold != 0 && (last || now.Sub(untold) >= sweepBatch) {
 		a.stale, a.stays.untold = true, 0
 	}
+	if lingers := a.e.Lingers(now); lingers != a.stays.lingers {
+		a.stays.lingers = lingers
+		a.touch()
+	}
 	judged := !slices.ContainsFunc(a.estimates, func(t *Estimate) bool { return !t.Assessed })
 	rewrite := (a.stale || a.mayRecant(now) || a.mayClear(now)) && (judged || last)
 	if len(a.proofs) > 0 && (batch || rewrite) {
@@ -98,13 +102,21 @@ func (a *Account) moves(now route.Time, moves []shard.Move) []shard.Move {
 	give(taken, ledger.Superseded)
 	give(mute, ledger.NoAnswer)
 	doubted := roaring.AndNot(held.In(ledger.Budget, ledger.NoAnswer, ledger.Offline), unsuspected)
-	unsure.Or(a.holdBack(now, roaring.AndNot(roaring.And(rest, doubted), unsure)))
+	heldBack := a.holdBack(now, roaring.AndNot(roaring.And(rest, doubted), unsure))
+	unsure.Or(heldBack)
+	// While paths keep coming back no stay counts, so those in doubt would wait for good. They are swept with the others.
+	stalled := roaring.New()
+	if a.stays.lingers {
+		give(roaring.Or(roaring.And(unsure, &a.stays.inPlace), roaring.And(heldBack, &a.unjudged)), ledger.Superseded)
+		give(roaring.And(unsure, &a.stays.mute), ledger.NoAnswer)
+		stalled = roaring.And(unsure, rest)
+	}
 	if a.v.Offline() {
 		give(unsure, ledger.Offline)
 	}
 	give(unsure, ledger.Budget)
 	give(&a.unjudged, ledger.Superseded)
-	moves = a.stayMoves(moves, rest)
+	moves = a.stayMoves(moves, rest, stalled)
 	moved.Or(&a.shown)
 	a.report(moved)
 	a.e.p.Worked(a.covered.GetCardinality()/64 + 100)

@@ -21,6 +21,8 @@ type stays struct {
 	batches []batch
 	// untold is the time of the first result that the ledger has not had, or zero.
 	untold route.Time
+	// lingers is what the event did, as of the last writing.
+	lingers bool
 }
 
 // NoteSweep takes in that one of them has been looked at. What that showed goes to the ledger with the next batch.
@@ -63,12 +65,12 @@ func (a *Account) unswept(paths *roaring.Bitmap, reason ledger.State) shard.Move
 	return shard.Move{VP: a.v.Name, To: reason, Paths: paths, Unsuspected: true}
 }
 
-// stayMoves appends the moves for the paths that are believed to have stayed.
-func (a *Account) stayMoves(moves []shard.Move, paths *roaring.Bitmap) []shard.Move {
+// stayMoves appends the moves for the paths that are believed to have stayed, and has them swept with some stalled ones.
+func (a *Account) stayMoves(moves []shard.Move, paths, stalled *roaring.Bitmap) []shard.Move {
 	s, l := &a.stays, a.e.Ledger()
 	held, unsuspected := l.Account(a.v.VantagePoint), l.Unsuspected(a.v.VantagePoint)
 	open := roaring.AndNot(paths, roaring.Or(&s.inPlace, &s.mute))
-	a.e.seeker.Sweep(a, open.Clone())
+	a.e.seeker.Sweep(a, roaring.Or(open, stalled))
 	reason := ledger.Budget
 	if a.v.Offline() {
 		reason = ledger.Offline

@@ -45,7 +45,9 @@ type Footprint struct {
 
 	// stirred is when some path was last known to be back. ebb is the share of this shard's latest looks that were.
 	stirred route.Time
-	ebb     float64
+	// restless is since when paths have kept coming back.
+	restless route.Time
+	ebb      float64
 	// hurried is when a report was last put in doubt, and nextStep when the event is next worked on.
 	hurried, nextStep route.Time
 

@@ -20,9 +20,21 @@ const RecantAfter, RecantBy = time.Second, 15 * time.Second
 
 // Stir takes in that some path is back.
 func (e *Footprint) Stir(now route.Time) {
-	if !e.over {
-		e.stirred = now
+	if e.over {
+		return
 	}
+	if now.Sub(e.stirred) >= calmAfter {
+		e.restless = now
+	}
+	e.stirred = now
+}
+
+// An undo is closed well within lingerAfter. It has ceased if no path has come back for calmAfter.
+const lingerAfter, calmAfter = 30 * time.Second, 10 * time.Second
+
+// Lingers reports whether paths have been coming back for longer than an undo takes. Work must not wait for the end of that.
+func (e *Footprint) Lingers(now route.Time) bool {
+	return now.Sub(e.stirred) < calmAfter && e.stirred.Sub(e.restless) >= lingerAfter
 }
 
 // Stirring reports whether one has just been.

@@ -156,8 +156,5 @@ func (e *Search) SearchLanes(now route.Time, of *report.Account, lanes []spend.L
 		next := func() (spend.Task, bool) { return a.auditor.next(now, enough) }
 		lanes = append(lanes, spend.Lane{Weight: spend.AuditWeight, Next: a.v.Rest(now, a.v.ForAudits(now, next))})
 	}
-	if a.sweeping(now) {
-		lanes = append(lanes, a.spareLane(now, 2*spend.LearnWeight, func() (spend.Task, bool) { return a.nextSweep(now) }))
-	}
-	return a.strayLanes(now, lanes)
+	return a.strayLanes(now, e.SweepLanes(now, of, lanes))
 }

@@ -51,7 +51,15 @@ func (a *canvass) spareLane(now route.Time, weight float64, next spend.NextTask)
 // A sweep that takes seconds waits while paths return, or it would be over just when its results cannot count.
 func (a *canvass) sweeping(now route.Time) bool {
 	return (!a.sweep.due.IsEmpty() || len(a.sweep.begun) > 0) && now.Sub(a.e.Began) >= term.Converging && a.e.Opened != 0 &&
-		!a.v.IsPressed(now) && (!a.v.Roomy() || !a.e.Stirring(now))
+		!a.v.IsPressed(now) && (!a.v.Roomy() || !a.e.Stirring(now) || a.e.Lingers(now))
+}
+
+// SweepLanes adds the sweep of an account's paths.
+func (e *Search) SweepLanes(now route.Time, of *report.Account, lanes []spend.Lane) []spend.Lane {
+	if a := e.canvassOf(of); a.sweeping(now) {
+		lanes = append(lanes, a.spareLane(now, 2*spend.LearnWeight, func() (spend.Task, bool) { return a.nextSweep(now) }))
+	}
+	return lanes
 }
 
 func (a *canvass) nextSweep(now route.Time) (spend.Task, bool) {
@@ -140,6 +148,8 @@ func (a *canvass) swept(now route.Time, r route.Route, ttl int, f *shard.Finding
 		s.begun = append(s.begun, spend.Suspect{Dest: f.Dest, TTL: ttl})
 		a.Rouse()
 	default:
-		a.NoteInPlace(d, f.Result.At)
+		if a.NoteInPlace(d, f.Result.At); a.e.Ebbing(now) {
+			a.NoteUnjudged(d) // it may only have come back
+		}
 	}
 }
