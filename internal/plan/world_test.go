@@ -57,6 +57,8 @@ type world struct {
 	agents  map[route.VP]*agent
 
 	pool *lead.Pool
+	// feeds are nil unless routers have been connected.
+	feeds *feeds
 	// sent lists every probe, and started every order that a prober began.
 	sent    []sentProbe
 	started []startedOrder
@@ -282,6 +284,7 @@ func (w *world) lead(m *member, calls []*probe.SyncRequest) {
 		m.leader.Hear(w.moment(), m.report, m.news)
 	}
 	m.leader.Brief(w.catalog)
+	w.fetchUpdates(m)
 	begin := m.leader.Begin
 	if m.slow > 0 && w.now%m.slow != 0 {
 		begin = m.leader.Open

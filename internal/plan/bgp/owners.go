@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/scene"
+	"changewatch.dev/changewatch/internal/plan/term"
 )
 
 const (
@@ -81,6 +83,35 @@ func (p *Listener) findOwners() {
 		w.of = w.kind.of
 	}
 	p.findRipples(suitors)
+	p.disownEarlier()
+}
+
+// disownEarlier takes from each event the words that were said before it, however they fit. Something else had moved those paths.
+// An event may be found long after it began, so it is dated by its other words too.
+func (p *Listener) disownEarlier() {
+	type ages struct {
+		sum, n time.Duration
+	}
+	all := map[*scene.Footprint]*ages{}
+	for _, w := range p.words {
+		if w.of == nil || w.of.event == nil {
+			continue
+		}
+		a := all[w.of.event]
+		if a == nil {
+			a = &ages{}
+			all[w.of.event] = a
+		}
+		a.sum, a.n = a.sum+p.reviewed.Sub(w.first), a.n+1
+	}
+	for _, w := range p.words {
+		if w.of == nil || w.of.event == nil || w.at >= w.of.event.Began.Add(-cause.EarlySign) {
+			continue
+		}
+		if a := all[w.of.event]; p.reviewed.Sub(w.at) > a.sum/a.n+term.Converging/2 {
+			w.of = nil
+		}
+	}
 }
 
 func (p *Listener) countTakers() {
