@@ -183,6 +183,9 @@ func (p *Planner) observe(now route.Time, f *shard.Finding) {
 			p.books.NoteAnswer(v, f.Dest)
 		}
 	} else if chores.NoteTrace(now, f) {
+		if j.Foretold != nil && f.Change != nil && !j.Foretold(f.Change) {
+			j.Hinted = false
+		}
 		p.triage.Traced(now, v, f, j)
 		v.NoteAway(f.Dest, f.Result.Trace)
 	}

@@ -119,3 +119,24 @@ func TestTheUpdatesOfOneOriginsPrefixesGoToItsEvent(t *testing.T) {
 		w.awaitReach(20*second, w.awaitEvent(10*second, 1), moved)
 	})
 }
+
+// The update is true, and moves no packet. The traces that it leads to find that the imports were out of date further on.
+func TestAnUpdateVouchesForNoOtherChangeThatItsTracesFind(t *testing.T) {
+	named := func(p path) bool { return p.origin() == 0 }
+	imported := func(p path) string {
+		if named(p) && p.dest%3 == 0 {
+			return strings.Replace(fork(p), "x1", "x2", 1)
+		}
+		return fork(p)
+	}
+	play(t, setup{imported: imported, dests: 20_000, budget: 30, vps: 1}, func(w *world) {
+		w.connectRouters()
+		mend := w.failWest()
+		w.announce(named)
+		mend()
+		if w.run(30 * second); len(w.history(path{"ams", 0})) == 0 {
+			w.Fatal("the import was not corrected")
+		}
+		w.wantEvents(0)
+	})
+}

@@ -123,6 +123,7 @@ func (p *Listener) next(now route.Time, queue *[]*word, urgency pace.Urgency, ch
 		t, hops := spend.TraceTask(w.dest, ttl, probe.Reach), spend.Around(r, ttl)
 		t.Spreads, t.Done = w.in == nil, func(now route.Time, f *shard.Finding) { p.traced(now, w, ttl, f) }
 		t.Hinted = t.Spreads && (p.calm || w.of.overdue())
+		t.Foretold = func(c *shard.Change) bool { return p.foretells(w, c) }
 		if check && ttl > 0 {
 			hops, t = r.Hops[ttl-1:ttl], spend.CheckTask(w.dest, spend.Onward(r, ttl), probe.Reach, func(now route.Time, f *shard.Finding) { p.checked(now, w, r, f) })
 		}

@@ -8,6 +8,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/bestpath"
 	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const (
@@ -175,12 +176,29 @@ func (p *Listener) follows(k *tie, r route.Route, way *bestpath.Way) bool {
 func (p *Listener) tells(k *tie, r route.Route, only, not *bestpath.Way) int {
 	hops, ttl := k.beyond(r)
 	for i, hop := range hops {
-		as := p.Atlas.AS(hop)
-		if hop.Answers() && hop == only.Next && hop != not.Next || as != 0 && slices.Contains(only.Path, as) && !slices.Contains(not.Path, as) {
+		if p.liesOn(hop, only, not) {
 			return ttl + i
 		}
 	}
 	return 0
+}
+
+// liesOn reports whether a hop belongs to one of two ways alone.
+func (p *Listener) liesOn(hop route.Addr, only, not *bestpath.Way) bool {
+	as := p.Atlas.AS(hop)
+	return hop.Answers() && hop == only.Next && hop != not.Next || as != 0 && slices.Contains(only.Path, as) && !slices.Contains(not.Path, as)
+}
+
+// foretells reports whether a word explains a change. An import may have been out of date anywhere, so of one it must explain every zone.
+func (p *Listener) foretells(w *word, c *shard.Change) bool {
+	explains := func(z route.Zone) bool {
+		return slices.ContainsFunc(z.Left(), func(hop route.Addr) bool { return p.liesOn(hop, w.from, w.to) }) ||
+			slices.ContainsFunc(z.Joined(), func(hop route.Addr) bool { return p.liesOn(hop, w.to, w.from) })
+	}
+	if w.to.Withdrawn && !p.arrived(w, c.New) { // every hop was that way's alone
+		return false
+	}
+	return !c.OldImported || !slices.ContainsFunc(c.Zones, func(z route.Zone) bool { return !explains(z) })
 }
 
 // arrived reports whether the stored route of a word's path shows its new way, and nothing of the old.

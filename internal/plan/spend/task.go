@@ -19,6 +19,8 @@ type Job struct {
 	Sifted bool
 	// Hinted says that someone wants to hear of it, however few those are.
 	Hinted bool
+	// Foretold, if set, reports whether a change is the one that they want to hear of.
+	Foretold func(*shard.Change) bool
 	// Done gets the finding, or nil if none came.
 	Done    func(now route.Time, f *shard.Finding)
 	Booking Booking
