@@ -38,8 +38,8 @@ func (a *Account) write(now route.Time, moves []shard.Move, batch, last bool) []
 	if untold := a.stays.untold; untold != 0 && (last || now.Sub(untold) >= sweepBatch) {
 		a.stale, a.stays.untold = true, 0
 	}
-	if lingers := a.e.Lingers(now); lingers != a.stays.lingers {
-		a.stays.lingers = lingers
+	if stalled := a.stalled(now); stalled != a.stays.stalled {
+		a.stays.stalled = stalled
 		a.touch()
 	}
 	judged := !slices.ContainsFunc(a.estimates, func(t *Estimate) bool { return !t.Assessed })
@@ -104,9 +104,8 @@ func (a *Account) moves(now route.Time, moves []shard.Move) []shard.Move {
 	doubted := roaring.AndNot(held.In(ledger.Budget, ledger.NoAnswer, ledger.Offline), unsuspected)
 	heldBack := a.holdBack(now, roaring.AndNot(roaring.And(rest, doubted), unsure))
 	unsure.Or(heldBack)
-	// While paths keep coming back no stay counts, so those in doubt would wait for good. They are swept with the others.
 	stalled := roaring.New()
-	if a.stays.lingers {
+	if a.stays.stalled {
 		give(roaring.Or(roaring.And(unsure, &a.stays.inPlace), roaring.And(heldBack, &a.unjudged)), ledger.Superseded)
 		give(roaring.And(unsure, &a.stays.mute), ledger.NoAnswer)
 		stalled = roaring.And(unsure, rest)

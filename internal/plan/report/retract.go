@@ -46,6 +46,12 @@ func (a *Account) holdBack(now route.Time, stayed *roaring.Bitmap) *roaring.Bitm
 	return stayed
 }
 
+// stalled reports whether doubts have ceased to be lifted, as while paths keep coming back and no stay counts.
+// The paths in doubt would then wait for good, so they are swept with the others.
+func (a *Account) stalled(now route.Time) bool {
+	return a.e.Lingers(now) || !a.cleared.IsEmpty() && now.Sub(a.clearedAt) >= 2*scene.RecantBy
+}
+
 // keep adds to the paths that are believed to have moved those whose report cannot be taken back yet.
 func (a *Account) keep(now route.Time, moved *roaring.Bitmap) {
 	doubted := roaring.AndNot(&a.reported, moved)

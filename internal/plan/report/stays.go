@@ -21,8 +21,8 @@ type stays struct {
 	batches []batch
 	// untold is the time of the first result that the ledger has not had, or zero.
 	untold route.Time
-	// lingers is what the event did, as of the last writing.
-	lingers bool
+	// stalled is the account's answer of that name, as of the last writing.
+	stalled bool
 }
 
 // NoteSweep takes in that one of them has been looked at. What that showed goes to the ledger with the next batch.

@@ -57,13 +57,16 @@ func (a *canvass) sweeping(now route.Time) bool {
 // SweepLanes adds the sweep of an account's paths.
 func (e *Search) SweepLanes(now route.Time, of *report.Account, lanes []spend.Lane) []spend.Lane {
 	if a := e.canvassOf(of); a.sweeping(now) {
-		lanes = append(lanes, a.spareLane(now, 2*spend.LearnWeight, func() (spend.Task, bool) { return a.nextSweep(now) }))
+		lanes = append(lanes, a.spareLane(now, 8*spend.LearnWeight, func() (spend.Task, bool) { return a.nextSweep(now) }))
 	}
 	return lanes
 }
 
 func (a *canvass) nextSweep(now route.Time) (spend.Task, bool) {
-	s, p, v := &a.sweep, a.e.p, a.v
+	s, p, v, urgency := &a.sweep, a.e.p, a.v, pace.Idle/2
+	if v.Roomy() { // its paths share their first routers, which other work would keep booked
+		urgency = pace.Pressing
+	}
 	for steps, refused := 0, 0; steps < 64 && refused < spend.Refusals && (!s.due.IsEmpty() || len(s.begun) > 0); steps++ {
 		var next spend.Suspect
 		if len(s.begun) > 0 && (refused == 0 || s.due.IsEmpty() || len(s.begun) > v.Budget()) {
@@ -82,7 +85,7 @@ func (a *canvass) nextSweep(now route.Time) (spend.Task, bool) {
 			s.due.Remove(uint32(d))
 			a.NoteMute(d)
 			a.NoteSweep(now)
-		case v.MayProbe(d) && p.spend.Book(now, pace.Idle/2, p.spend.EvenRate(), r.At(ttl)):
+		case v.MayProbe(d) && p.spend.Book(now, urgency, p.spend.EvenRate(), r.At(ttl)):
 			s.due.Remove(uint32(d))
 			return spend.CheckTask(d, spend.Onward(r, ttl), probe.Verify, func(now route.Time, f *shard.Finding) { a.swept(now, r, ttl, f) }), true
 		default:
