@@ -70,6 +70,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Making the model fit to run](model-cost.md)
 - [What the planner costs at full size](planner-cost.md)
 - [Sharing a planner's time between orders and decisions](planner-loop.md)
+- [Keeping the deadline of pending paths](deadline.md)
 - [Dividing the planner](dividing-the-planner.md)
 - [Bounding the model's work](model-budgets.md)
 - [The model: why it misses events, and why it lags on busy servers](model-misses.md)

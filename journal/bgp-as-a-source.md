@@ -56,7 +56,7 @@ What went wrong on the way:
 - **A roll call may find one origin only.** The event then stayed at 18 of 5,800 paths, since it had taken few of the root's traces.
 - **A link's other address family** has a next hop of its own, so its updates were no event's yet, and a fifth of a failed link's paths were `superseded`. An emptied site now keeps its paths until another event owns them.
 
-Three more were found on FRR with 54,600 paths, after the results below were taken. They were mended and played again there, and have no test of their own:
+Three more were found on FRR with 54,600 paths, after the results below were taken. They were mended and played again there. `internal/plan/routers_test.go` has a story for each, which fails if its fix is taken out:
 
 - **An old update passed for a ripple**, and 96 paths that never moved were reported. A ripple must not be older than its event.
 - **Seven of 128 withdrawn prefixes were pinned by a static route**, and their 2,121 paths stayed reported. Each prefix with several destinations now gets a check that speaks for it, and any probe at the old hop beats the word. That left 100 wrong after 20 s, and none after 50 s.
@@ -92,9 +92,33 @@ The reviews took 1.8% of a full-size `eval`'s processor time, before they were s
 
 `bench` ran with 16 vantage points, real BMP and a server killed as the routers spoke. It reached two of three changes of policy and 98.5% of the third, with no wrong answer.
 
+## Two more wrong answers, found by stories
+
+- **An event took updates from before it.** Ten paths lost a border, and 30 s later that border failed for all. Their old words fitted the new event's key, and it reported them. The rule for ripples had covered only one way of being owned.
+  Now no event has a word that is older than its first sign, and 20 s older than its other words on average. The first sign alone will not do, since an event may be found late.
+- **An update vouched for any change that its trace met.** A hinted sighting skips the tests for stale imports. So an update for a path whose import was out of date elsewhere made an event of paths that never moved.
+  A trace over an import now counts as hinted only if the update explains every zone. This may be the cause of the four false events on real servers, but their logs were not kept.
+  Six crowded seeds and seven with a flap scored exactly the same with and without it.
+
+Seed 67001 at full size in `eval` had no false event, before or after, and two false proofs in both. Those were traces of the depeering from 0.2 s before the shift, whose event had its first sign 1.9 s too early.
+That is `false-verified`: no probe tells the two causes apart.
+
+## Flaps
+
+We let a link between ASes fail three times, for 30 s in every 50, with 12 vantage points at 24 probes a second, on seven seeds.
+
+| | Reached, of 21, without feeds | With `own` | Duplicates |
+|---|---|---|---|
+| As it stood | 18 | 16 | 1; 4 |
+| Tasks with a deadline go first among the urgent ones | 20 | 18 | 2; 0 |
+| No look for a repair while the urgent queue is half full | 18 | 18 | 2; 0 |
+
+In the two misses that we traced, BGP's own probes were not to blame. A vantage point's urgent queue was full, once with 186 looks for the last round's repair and once with tests of a balancer, so roll calls got one sample or none.
+The first row's gap is within what the random stream alone does.
+
 ## What is left
 
-- **A link between ASes that flaps.** Its later rounds open events of their own beside the old one, and with no trace hinted some were missed outright (drawn seeds 1015 and 1023). The cause is not known.
+- **A link between ASes that flaps** is still found later with feeds: the median `reach_s` above is 14 to 17, against 10.
 - **`home` gains nothing**, and may cost a little. A provider's router does not see its customers choose another way, so its silence is no evidence.
 - **The pool is not told of roots.** It still needs a roll call to open an event, which a busy vantage point at a small budget fails, and it merges events that BGP tells apart.
 - **BGP as the evidence is soft state.** The ledger has only `inferred_changed`, and a new leader can say why for three minutes.

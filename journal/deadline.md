@@ -22,6 +22,31 @@ A path is pending in a ledger, or by crossing a zone of a change that has no fat
 - **Not taken: serving a late change as "deferred".** It would hold on any server, but only renames the state, and the scorer would no longer see a starved planner.
 - **Not taken: having the log's rounds rule without the planner.** They would call changes `not_spreading` on no evidence, [as before](bugs/pending-while-the-atlas-is-drawn.md).
 
+## Paths left as `budget`
+
+The outside audit's check 4i wants no path of an event that is 45 s old to wait for probes, in a network whose probers can ask all their paths in 5 s. It failed on seeds 902 and 90419.
+We played the audit's scenario in `eval` with 40 random elections, stalls and cuts, and printed what the planner held of each such path at the end. There were three causes.
+
+| Cause | Seen | Fix |
+|---|---|---|
+| Some paths of an open event keep being found back, so it looks for ever as if it were being undone. Sweeps wait for the end of that, and so does all its work if about half of the looks are back | 3 seeds of 11, with up to 28 paths after 200 s | After 30 s of it the sweep goes on, and takes in the paths in doubt. One that is found in place while most are coming back is `superseded`, since it may only have returned |
+| A path has been found in place, but its doubt is lifted only once a later probe finds another away, and none does | Single paths, after 196 s | After 30 s it is swept too |
+| The sweep was only slow. After a change of policy it asks each path at four or five hops, as one lane of up to 19, and last in line at the first routers | Seed 902 itself, with no fault: 7 to 15 checks a second, of a budget of 50 | Where a vantage point has few paths it has four times the weight, and books routers as samples do |
+
+With the first fix alone, the real audit still failed on seed 902: 29 paths at an age of 69 s, and falling. That showed the third cause. Four plays of that seed, with 0, 30, 40 and 60 upsets, left these many of that event's paths at about 65 s:
+
+| | Paths left |
+|---|---|
+| Before | 21, 44, 5, 20 |
+| Booking as samples do, alone | 5, 52, 5, 12 |
+| Eight times the weight, alone | 0, 15, 11, 13 |
+| Both | 0, 21, 0, 0 |
+| And no pause while samples press or a path has just come back (not taken: a new event's samples matter more) | 0, 0, 0, 2 |
+
+We took half of that weight, to leave more to the traces of mismatches. The sweep cannot begin before 40 s, and the audit reads its last event at 65 to 70 s, so **the margin is a few seconds**.
+
+At full size (`bad-day.yaml`, seed 67001, `feeds: own`), the first fix changed no wrong answer, and the same two events were reached. `reach95_s` of the shift and the peering went from 48 and 38 to 56.5 and 45.5, in one run each.
+
 ## What is left
 
 - A planner that makes no decision at all for 16 s can still be late. The known case is a leader that must first draw its atlas (`pending-when-starved`).

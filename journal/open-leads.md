@@ -28,7 +28,6 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **Routers' feeds**
 - With `feeds: own`, [real servers](full-size-runs.md#without-and-with-routers-feeds) had 4 false events on one seed, and 4 false proofs on another. [Simulated runs](bgp-as-a-source.md) had small false events of stale imports, a false proof, and second events for links that flap between ASes. With `home`, fewer events were reached than with none.
-- Three faults that Linux routers showed in finding paths by BGP are mended, but have no test.
 
 **Alerts**
 - Discovery's estimate of the time left was 2.7 times too long, on a discovery of 80 s.
