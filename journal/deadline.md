@@ -43,9 +43,11 @@ With the first fix alone, the real audit still failed on seed 902: 29 paths at a
 | Both | 0, 21, 0, 0 |
 | And no pause while samples press or a path has just come back (not taken: a new event's samples matter more) | 0, 0, 0, 2 |
 
-We took half of that weight, to leave more to the traces of mismatches. The sweep cannot begin before 40 s, and the audit reads its last event at 65 to 70 s, so **the margin is a few seconds**.
+We took half of that weight, to leave more to the traces of mismatches. The sweep cannot begin before 40 s, and the audit reads its last event at 65 to 70 s, so there is little margin.
+**The real audit still failed on seed 902**, on a machine with a load of 100: 2 paths were left at 70 s, of 67 at 40 s. That is now `stays-checked-late`. The table's last row is the next thing to try. Seed 90419 was not run again.
 
 At full size (`bad-day.yaml`, seed 67001, `feeds: own`), the first fix changed no wrong answer, and the same two events were reached. `reach95_s` of the shift and the peering went from 48 and 38 to 56.5 and 45.5, in one run each.
+With all three, seed 67003 reached four events of five, and showed one repair as an event. It has no run from before.
 
 ## What is left
 

@@ -5,14 +5,13 @@ Faults that independent models saw while testing format 3, and that have neither
 **Promises**
 - On real servers, `bad-day.yaml` with seed 67012 showed a second round of the link 44 s after its repair, which [is not explained](repairs-at-full-size.md#what-is-left). The fixes for the other repairs that were shown as events have not run on real servers.
   In `eval`, that seed's peering was still open 44 s after its undo, though every look found its path back.
-- The same independent check found no lost, misordered, stale or unaccounted answer, and no probe over budget, under kills, pauses, cuts, wipes and an upgrade from 0.4.0. Two lesser faults are left:
-  `audit -seed 902` failed check 4i twice on a loaded machine, and had passed before the search was made cheaper; and at `a28d8692` one of 3,337 event routes gave the old route as the new.
+- The same independent check found no lost, misordered, stale or unaccounted answer, and no probe over budget, under kills, pauses, cuts, wipes and an upgrade from 0.4.0. One lesser fault is left: at `a28d8692` one of 3,337 event routes gave the old route as the new.
 - Planners still fill their cores in `bad-day.yaml`. One that falls behind now [sheds optional work](deadline.md), which has not run on starved real servers.
 - `faults.yaml` with seed 4 ends with one of `late_closings`, for a repair 2 s before all servers are killed. That was on starved cores, with `aa9754b6` too.
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
 - In two of those six, seeds 74100 and 74104, the core link was not reached in 120 s. Release 0.4.0 misses it on 74104 too (recall 0.972 against 0.968), and has not run on 74100.
-- `audit -seed 90419` fails check 4i: three events that are still open at its end have 9 to 35 paths left as `budget`. A rolling upgrade from 0.4.0, seed 771302, left two. That run also failed check 4o, for a proof whose prober was wiped before it logged the acknowledgement: the audit's gap, since its tap has the trace.
 - In one record of three servers at `164734bd`, a prober had no acknowledgement for 19.9 s around one server's stop, and one of 2,508 event routes, of a path that was imported again and again, had the detour as its old route and home as its new one. Neither was traced.
+- The audit of a rolling upgrade from 0.4.0, seed 771302, failed check 4o, for a proof whose prober was wiped before it logged the acknowledgement: the audit's gap, since its tap has the trace.
 - In one record of five servers, 39% of the checks near a failover were made again, against 26% at other times.
 - A prober that stops sending, and falls silent just before it would say so, keeps current routes for up to 10 s.
 
@@ -27,7 +26,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - A path that a new link draws from beyond the routers of the event's zones could still be `inferred_unchanged`.
 
 **Routers' feeds**
-- With `feeds: own`, [real servers](full-size-runs.md#without-and-with-routers-feeds) had 4 false events on one seed, and 4 false proofs on another. [Simulated runs](bgp-as-a-source.md) had small false events of stale imports, a false proof, and second events for links that flap between ASes. With `home`, fewer events were reached than with none.
+- With `feeds: own`, [real servers](full-size-runs.md#without-and-with-routers-feeds) had 4 false events on one seed, and 4 false proofs on another. [Simulated runs](bgp-as-a-source.md) had small false events of stale imports, a false proof, and second events for links that flap between ASes. [One cause of false events](bgp-as-a-source.md#two-more-wrong-answers-found-by-stories) is mended, and real servers have not run since. With `home`, fewer events were reached than with none.
 
 **Alerts**
 - Discovery's estimate of the time left was 2.7 times too long, on a discovery of 80 s.

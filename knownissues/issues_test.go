@@ -28,6 +28,7 @@ var issues = map[string]show{
 	"rationing-host-goes-dark":  goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":      goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"outage-waits-its-turn":     goTest("internal/plan", "TestANewBlackHoleAmidOtherWorkIsShownSoon"),
+	"stays-checked-late":        goTest("internal/lab/eval", "TestNoPathOfASmallNetworkWaitsForBudgetAfter45Seconds"),
 	"over-hop-cap":              goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 
 	"hidden-link-lacks-dark-paths": goTest("internal/server", "TestAHiddenLinksEventHasThePathsThatWentDarkBeforeTheIGPNoticed"),

@@ -104,7 +104,9 @@ func TestAPrefixThatDoesNotFollowItsUpdateIsNotReported(t *testing.T) {
 }
 
 // oneCustomer is a fork with one last router on each side.
-func oneCustomer(p path) string { return strings.Replace(fork(p), fmt.Sprint("-", p.origin()), "-0", 1) }
+func oneCustomer(p path) string {
+	return strings.Replace(fork(p), fmt.Sprint("-", p.origin()), "-0", 1)
+}
 
 // The event's keys hold for that origin alone, and which of its prefixes have moved follows no pattern that samples could teach.
 func TestTheUpdatesOfOneOriginsPrefixesGoToItsEvent(t *testing.T) {
