@@ -194,6 +194,9 @@ func testWith(t *testing.T, overlay, pattern string, flags ...string) []byte {
 	return output
 }
 
+// copies counts the further places where a bug must be planted. The deadline's backstop would find a lost zone again.
+var copies = map[string]int{"changes = append(changes, w.Change)": 1}
+
 // overlay returns a file for go's -overlay flag that makes one replacement in one source file.
 func overlay(t *testing.T, file, old, replacement string) string {
 	must := func(err error) {
@@ -205,12 +208,12 @@ func overlay(t *testing.T, file, old, replacement string) string {
 	must(err)
 	source, err := os.ReadFile(original)
 	must(err)
-	if n := strings.Count(string(source), old); n != 1 {
-		t.Fatalf("%s has %q %d times, not once: bring this test up to date", file, old, n)
+	if n, want := strings.Count(string(source), old), 1+copies[old]; n != want {
+		t.Fatalf("%s has %q %d times, not %d: bring this test up to date", file, old, n, want)
 	}
 	dir := t.TempDir()
 	altered, list := filepath.Join(dir, "altered.go"), filepath.Join(dir, "overlay.json")
-	must(os.WriteFile(altered, []byte(strings.Replace(string(source), old, replacement, 1)), 0o600))
+	must(os.WriteFile(altered, []byte(strings.ReplaceAll(string(source), old, replacement)), 0o600))
 	text, err := json.Marshal(map[string]any{"Replace": map[string]string{original: altered}})
 	must(err)
 	must(os.WriteFile(list, text, 0o600))
