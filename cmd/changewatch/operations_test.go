@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -125,7 +126,9 @@ func (s *site) start(machine, command string) {
 	s.check(err)
 	defer log.Close()
 	cmd := exec.Command("changewatch", command, "--log-level=debug")
-	cmd.Env, cmd.Stderr = append(os.Environ(), "CHANGEWATCH_CONFIG="+filepath.Join(s.dir, machine, "changewatch.yaml")), log
+	// The tester's own settings would aim the program at their servers.
+	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "CHANGEWATCH_") })
+	cmd.Env, cmd.Stderr = append(env, "CHANGEWATCH_CONFIG="+filepath.Join(s.dir, machine, "changewatch.yaml")), log
 	s.check(cmd.Start())
 	s.running[machine] = cmd
 	s.t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
