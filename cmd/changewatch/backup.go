@@ -26,6 +26,8 @@ func (c *backupCmd) Run(ctx context.Context) error {
 
 type restoreCmd struct {
 	clusterFlags
+	// This spares enrolling every prober again. It is off since a backup cannot know what was revoked later, so give it only if
+	// you know. See journal/bugs/k015-restore-revives-credentials.md.
 	KeepCredentials bool   `help:"Leave the backup's tokens and enrolled probers in force, even any that were revoked after it was made."`
 	File            string `arg:"" help:"The backup; - for standard input."`
 }

@@ -41,12 +41,14 @@ type proberCmd struct {
 	Source    []string `group:"Network" placeholder:"ADDRESS" help:"Source addresses, one of each IP version at most. With --raw the default is those that the host uses at the time."`
 	Interface string   `xor:"interface" group:"Network" placeholder:"NAME" help:"Send and listen on this interface only."`
 
-	Protocol    packet.Protocol `group:"Probes" default:"icmp" help:"icmp, udp or tcp."`
-	Port        uint16          `group:"Probes" help:"The destination port, in place of 33435 for UDP and 443 for TCP."`
-	FlowLabel   uint32          `group:"Probes" help:"The IPv6 flow label."`
-	Budget      int             `group:"Probes" help:"The most probes a second, whatever the cluster allows."`
-	ShareBudget string          `group:"Probes" type:"path" placeholder:"FILE" help:"Divide the budget evenly among the running probers of this host that name this file, as for one on each uplink."`
-	GapLimit    int             `group:"Probes" default:"5" help:"Silent hops in a row that end a trace."`
+	Protocol  packet.Protocol `group:"Probes" default:"icmp" help:"icmp, udp or tcp."`
+	Port      uint16          `group:"Probes" help:"The destination port, in place of 33435 for UDP and 443 for TCP."`
+	FlowLabel uint32          `group:"Probes" help:"The IPv6 flow label."`
+	Budget    int             `group:"Probes" help:"The most probes a second, whatever the cluster allows."`
+	// This keeps a host with a prober on each uplink within one budget. It is off since each then probes more slowly, so turn it on
+	// if the limit is the host's and not each uplink's. See journal/another-way.md.
+	ShareBudget string `group:"Probes" type:"path" placeholder:"FILE" help:"Divide the budget evenly among the running probers of this host that name this file, as for one on each uplink."`
+	GapLimit    int    `group:"Probes" default:"5" help:"Silent hops in a row that end a trace."`
 
 	AuditLog string `placeholder:"FILE" help:"Append every order started and every result acknowledged to this file, as CBOR."`
 	logFlags

@@ -39,6 +39,14 @@ func (f clusterFlags) config() server.Config {
 	return server.Config{Dir: f.Data, Listen: f.Listen, Advertise: f.Advertise, Peers: f.Peers, Replicas: f.Replicas, KeyFile: f.ClusterKey}
 }
 
+// serverCmd has these off by default:
+//   - Found lets empty servers start a cluster with an old key. Wiped members would then found a second one, so give it once,
+//     for a cluster that is truly new. See journal/founding.md.
+//   - TrustDisk ends a wait for servers that will never answer. An old disk can then lose saved data, so give it only if they
+//     are lost for good. See journal/recovery.md.
+//   - BMP and syslog tell of changes that probes may take an hour to meet, and BGP-LS of routers that traces do not show. They
+//     open ports that ask for no credentials, so turn them on where routers reach the server over a management network.
+//     See journal/router-feeds.md and journal/hidden-cores.md.
 type serverCmd struct {
 	clusterFlags
 	faultFlags

@@ -36,8 +36,10 @@ type createTokenCmd struct {
 	Role     string        `default:"read" enum:"read,operator,admin,join" help:"read; operator, to also trace, hint and plan maintenance; admin; or join, to enrol probers."`
 	Lifetime time.Duration `help:"How long it lasts, such as 720h. By default an hour for a join token, and for ever for others."`
 	VP       []string      `name:"vp" help:"Let a join token enrol only these vantage points, and replace their probers."`
-	Standing bool          `help:"Make a join token for one --vp that does not expire, so that its prober can come back after losing its directory."`
-	Output   string        `short:"o" default:"-" placeholder:"FILE" help:"Write it to a file that only you can read."`
+	// This lets a wiped prober enrol again unattended. It is off since a leaked one works until it is revoked, so use it only where
+	// probers lose their directories, as pods do. See journal/independent-check.md.
+	Standing bool   `help:"Make a join token for one --vp that does not expire, so that its prober can come back after losing its directory."`
+	Output   string `short:"o" default:"-" placeholder:"FILE" help:"Write it to a file that only you can read."`
 }
 
 func (c *createTokenCmd) Run(ctx context.Context) error {
