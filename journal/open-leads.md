@@ -5,12 +5,10 @@ Faults that independent models saw while testing format 3, and that have neither
 **Promises**
 - On real servers, `bad-day.yaml` with seed 67012 showed a second round of the link 44 s after its repair, which [is not explained](repairs-at-full-size.md#what-is-left). The fixes for the other repairs that were shown as events have not run on real servers.
   In `eval`, that seed's peering was still open 44 s after its undo, though every look found its path back.
-- The same independent check found no lost, misordered, stale or unaccounted answer, and no probe over budget, under kills, pauses, cuts, wipes and an upgrade from 0.4.0. One lesser fault is left: at `a28d8692` one of 3,337 event routes gave the old route as the new.
 - Planners still fill their cores in `bad-day.yaml`. One that falls behind now [sheds optional work](deadline.md), which has not run on starved real servers.
 - `faults.yaml` with seed 4 ends with one of `late_closings`, for a repair 2 s before all servers are killed. That was on starved cores, with `aa9754b6` too.
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
 - In two of those six, seeds 74100 and 74104, the core link was not reached in 120 s. Release 0.4.0 misses it on 74104 too (recall 0.972 against 0.968), and has not run on 74100.
-- In one record of three servers at `164734bd`, a prober had no acknowledgement for 19.9 s around one server's stop, and one of 2,508 event routes, of a path that was imported again and again, had the detour as its old route and home as its new one. Neither was traced.
 - The audit of a rolling upgrade from 0.4.0, seed 771302, failed check 4o, for a proof whose prober was wiped before it logged the acknowledgement: the audit's gap, since its tap has the trace.
 - In one record of five servers, 39% of the checks near a failover were made again, against 26% at other times.
 - A prober that stops sending, and falls silent just before it would say so, keeps current routes for up to 10 s.
@@ -35,10 +33,8 @@ Faults that independent models saw while testing format 3, and that have neither
 
 **The watchlist and exposure**
 - With probers of UDP behind Linux's rations, the loss of one address was inferred for all 130 paths behind the break (`default-rations-udp`, 2 runs of 3).
-- If a branch drops only some prefixes, other vantage points' paths to those destinations are not exposed. That needs the round's destinations from all shards.
 - A prober of 0.4.0 ignores a row's packets, and coverage does not say so.
 - A row with an address inside a listed prefix matches nothing unless that is the address probed. A watchlist in `lists` that does not fit is logged every second, and is no problem in `status`.
-- A listed path that goes dark while an earlier reroute is still open on it can join that event, so its own place is not named.
 - A prober forgets at a restart whose resets are a firewall's. Until that path's next trace, a check takes one for the host's. Whether that can close an alert was not run.
 - **The way back** has no second half. Traces from both ends go dark alike whichever direction fails. A far prober would have to report the probes that it receives, and the pool to merge that into the event's place.
 
@@ -50,10 +46,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - Seen once, and not tried again: a spurious "cut off" gap of 8 s.
 
 **Events, in simulation**
-- [Three stories](attribution.md#what-is-left) fail on about one seed in ten. In one, a shift off a detour onto the hop that is the earlier event's site is not shown within a minute.
 - A prober on drawn seed 2219 takes its IPv6 side for cut off. Whether it truly is was not checked.
-- On seed 2 of `TestAHoleBehindAnAddedHopLeavesNoEventOpen`, one path's return is taken for a move, and its true route is still not current 100 s later.
-- A partial return can make two or three events where one would do, or a second round though nothing failed.
 
 **Rations and round trips**, from earlier records, and not reproduced since
 - A firewall that has always refused some silent destinations, but says so only every few seconds, can make a false event.
@@ -86,7 +79,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - An outage on an older event's detour can page under that event's headline, a few seconds before its own event is judged.
 - As a rationed refusal of silent destinations was repaired, its inferred paths became `no_answer` in 3 runs of 5, so the closed event had too few. It did not in 2 runs since silent traces of those paths were stopped.
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.
-- Where probes are scarce, a second hole on another branch of one AS can still join the first one's round in its first two minutes. Webhooks then get `updated`.
 
 ## Around cluster version 2
 
@@ -96,7 +88,6 @@ Faults that independent models saw while testing format 3, and that have neither
 - A row that went from an address to its prefix under 0.3.0 stays tracked when it leaves the list after the upgrade. It looks like one that was also added by hand.
 - Private origins that a sync of 0.3.0 took from another network stay until the origins are loaded again. They look like the operator's own entries.
 - `events` and `report` choose the target that stands in for an address by what is tracked now.
-- A failure that one prober alone sees [settles unseen](bugs/unwatched-day-settles-failure.md) if that prober is away for over two days while others probe. If it was mended meanwhile, the healthy route then pages as an event.
 
 ## From the last independent checks
 
@@ -105,12 +96,11 @@ Each was seen on real programs, but has no script that repeats it, or was not fo
 - If paths are added while a link is cut, and it fails again 10 s after its repair, the roll call can choose the router before it. That is then a second event, and not the next round (8 plays of 16).
 - A reply from after a repair was the proof for a second event (4 of 6).
 - With a failover every 8 s, a black hole often makes no event until the failovers stop, though it [pages](set-of-cut-paths.md). After one of 30 s, at a budget of 30, some true routes were still `suspected` 100 s later.
-- Two story tests pass on their two seeds and [fail on others](dividing-the-planner.md#a-random-stream-for-each-part-not-landed): a large site that is still in use passes for failed (5 of 40), and a path that stays cut off between two events gets the cut as its old route (1 of 30).
+- A path that stays cut off between two events [got the cut as its old route](dividing-the-planner.md#a-random-stream-for-each-part-not-landed) on 1 seed of 30. At `0f03ec3a` all 30 pass, as do 30 of `TestAHoleBehindAnAddedHopLeavesNoEventOpen`, where a return had once been taken for a move. No fix is known for either.
 - [Grouping has more leads](one-cause.md#what-is-left).
 - One handover to a standby took 26 s, while servers were paused.
 - When IPv6 went wholly silent and its targets had never answered, there was an event and no problem in `status` (once).
 - A restore with 0.3.0 drops later pauses and lower budgets.
--
 - An outage of 180 paths whose destinations never answer can open with all 450 paths reported (2 runs of 3). Its alert's count was right.
 - Two restarts of a prober, 3 s apart, hand its lease to a standby even if that cannot measure, which left 24 s unwatched (once).
 

@@ -31,6 +31,19 @@ var issues = map[string]show{
 	"stays-checked-late":        goTest("internal/lab/eval", "TestNoPathOfASmallNetworkWaitsForBudgetAfter45Seconds"),
 	"over-hop-cap":              goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 
+	"listed-path-dark-in-reroute":  goTest("internal/plan", "TestAListedPathThatGoesDarkDuringARerouteIsAnEvent"),
+	"moved-twice-missed":           goTest("internal/plan", "TestALaterEventFindsThePathsThatAnEarlierOneOnlyInfers"),
+	"narrow-peering-late":          score("journal/bids/narrow.yaml", "reached_share", 1, 1),
+	"shift-on-detour-unseen":       goTest("internal/plan", "TestAShiftOnADetourIsAlwaysShown"),
+	"two-holes-one-event":          goTest("internal/plan", "TestHolesOnTwoBranchesOfOneASAreTwoEvents"),
+	"used-hop-taken-for-failed":    goTest("internal/plan", "TestASiteThatIsStillInUseNeverPassesForFailed"),
+	"imported-return-as-move":      goTest("internal/store/shard", "TestAnImportedReturnIsNotTheNewRouteOfADetoursFailure"),
+	"import-revises-first-release": goTest("internal/store/shard", "TestALateImportChangesNoClosedRoundOfTheFirstFormat"),
+	"repair-unwatched-for-days":    goTest("internal/plan", "TestAFailureThatWasMendedWhileItsOnlyProberWasAwayForDaysIsUndone"),
+	"partial-repair-new-event":     goTest("internal/plan", "TestThePathsThatAPartialRepairLeavesAwayAreNoNewEvent"),
+	"new-leader-gives-no-orders":   goTest("internal/plan", "TestANewLeadersFirstDecisionDoesNotWaitForALargeAtlas"),
+	"rehashed-flows-missed":        goTest("internal/plan", "TestRehashedFlowsAreAlwaysFound"),
+
 	"hidden-link-lacks-dark-paths": goTest("internal/server", "TestAHiddenLinksEventHasThePathsThatWentDarkBeforeTheIGPNoticed"),
 	"hidden-fault-two-events":      goTest("internal/server", "TestAHiddenFaultThatShowsOnSomePathsIsOneEvent"),
 

@@ -4,11 +4,31 @@ package plan_test
 
 import "testing"
 
-func TestStoriesHoldOnTwentySeeds(t *testing.T) {
+// onSeeds has the stories of a test played with more seeds than usual.
+func onSeeds(t *testing.T, n uint64) {
 	usual := *seeds
-	*seeds = 20
+	*seeds = n
 	t.Cleanup(func() { *seeds = usual })
+}
+
+func TestStoriesHoldOnTwentySeeds(t *testing.T) {
+	onSeeds(t, 20)
 	t.Run("cut", TestACutBehindRationedRefusalsIsOneEventThatEnds)
 	t.Run("withdrawal", TestAWithdrawalHasAllItsPrefixes)
 	t.Run("balancer", TestRoutersThatDisagreeForAMomentAreNoBalancer)
+}
+
+func TestASiteThatIsStillInUseNeverPassesForFailed(t *testing.T) {
+	onSeeds(t, 100)
+	TestAFewSamplesDoNotSpeakForALargeSiteThatIsStillInUse(t)
+}
+
+func TestAShiftOnADetourIsAlwaysShown(t *testing.T) {
+	onSeeds(t, 12)
+	TestPathsThatGoHomeAreNotTakenForAShiftOnTheirDetour(t)
+}
+
+func TestRehashedFlowsAreAlwaysFound(t *testing.T) {
+	onSeeds(t, 15)
+	TestFlowsThatAreRehashedBetweenTheOtherWaysAreFound(t)
 }

@@ -1,0 +1,58 @@
+//go:build knownissues
+
+package plan_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The west's event is too large to verify. The second one then takes some origins of both sides, and by itself has them all within 90 s.
+func TestALaterEventFindsThePathsThatAnEarlierOneOnlyInfers(t *testing.T) {
+	drawn := func(p path) bool { return p.origin()%50 < 2 }
+	play(t, setup{dests: 12000, budget: 40}, func(w *world) {
+		w.run(warmUp)
+		w.failWest()
+		w.awaitReach(time.Minute, w.awaitEvent(30*second, 1), west)
+		w.reroute(drawn, "x1", "n1")
+		w.reroute(drawn, "y1", "n1")
+		w.awaitReach(2*time.Minute, w.awaitEvent(time.Minute, 2), drawn)
+	})
+}
+
+func TestAListedPathThatGoesDarkDuringARerouteIsAnEvent(t *testing.T) {
+	play(t, setup{}, func(w *world) {
+		listed := path{"bos", 40}
+		w.list(10*second, listed.dest)
+		w.westEvent()
+		w.run(20 * second)
+		w.reroute(func(p path) bool { return p == listed }, "x1", "drop")
+		w.await(time.Minute, "an event of its own", func() bool { return len(w.catalog.Events().All()) == 2 })
+	})
+}
+
+func TestHolesOnTwoBranchesOfOneASAreTwoEvents(t *testing.T) {
+	branches := func(p path) string {
+		return fmt.Sprintf("v-%s a1 w0 w%d w%d x-%d", p.vp, p.origin()%3+1, p.origin()%3+5, p.origin())
+	}
+	play(t, setup{layout: branches, dests: 1200, budget: 30}, func(w *world) {
+		w.run(warmUp)
+		w.reroute(everywhere, "w5", "drop")
+		w.awaitEvent(time.Minute, 1)
+		w.run(25 * second)
+		w.reroute(everywhere, "w6", "drop")
+		w.awaitEvent(90*second, 2)
+	})
+}
+
+func TestThePathsThatAPartialRepairLeavesAwayAreNoNewEvent(t *testing.T) {
+	play(t, setup{dests: 600, shards: 2}, func(w *world) {
+		_, undo := w.westEvent()
+		w.run(time.Minute)
+		undo()
+		w.reroute(func(p path) bool { return p.origin()%20 == 0 }, "w1 w2", "d1 d2 d3")
+		w.run(time.Minute)
+		w.wantEvents(1)
+	})
+}

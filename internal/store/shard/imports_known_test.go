@@ -1,0 +1,61 @@
+//go:build knownissues
+
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
+	"changewatch.dev/changewatch/internal/store/routeset"
+)
+
+// x goes from B to E, is checked at F when E fails too, and is then home again.
+func TestAnImportedReturnIsNotTheNewRouteOfADetoursFailure(t *testing.T) {
+	served := func(back func(*fixture)) string {
+		f, _ := failB(t)
+		f.check("x", 2, "F", 31)
+		second := f.open(2, 30, "E", f.moves(ledger.Changed, "x"))
+		back(f)
+		return f.served(second)
+	}
+	traced := served(func(f *fixture) { f.trace("A B C x", 60) })
+	if imported := served(func(f *fixture) { f.importAt("A B C x", 60, 61) }); imported != traced {
+		t.Errorf("after a trace of the return, the path is %q, but after an import of it %q", traced, imported)
+	}
+}
+
+func TestALateImportChangesNoClosedRoundOfTheFirstFormat(t *testing.T) {
+	sample := readReleased[releasedSample](t, "format1-overlapping.zst")
+	f := sample.replicas(t)[0]
+	f.apply(Entry{})
+	var late []route.Record
+	routes := func() (all []string) {
+		f.eachClosedPath(sample.Events, func(e *event.Event, vp *VantagePoint, p EventPath) {
+			all = append(all, fmt.Sprint(p.Old, p.New))
+			r := route.Route{Hops: []route.Addr{addr("A"), f.table.Addr(p.Dest)}, Stop: route.Reached}
+			late = append(late, route.Record{VP: vp.Name, Dest: f.table.Addr(p.Dest), Trace: route.Trace{Route: r, At: e.Began - 1}})
+		})
+		return all
+	}
+	before := routes()
+	if f.apply(Entry{Records: late}); !slices.Equal(routes(), before) {
+		t.Errorf("an import changed the routes of closed rounds, which have %d paths", len(before))
+	}
+}
+
+func (f *fixture) eachClosedPath(events []*event.Event, visit func(*event.Event, *VantagePoint, EventPath)) {
+	for _, e := range events {
+		l, err := f.Ledger(e.ID, e.Round)
+		if f.ok(err); l == nil || !l.Closed {
+			continue
+		}
+		view := EventView{Event: e, Ledger: l, Lookup: lookup(events...)}
+		for vp, acc := range l.Accounts() {
+			f.ok(f.EventPaths(view, vp, slices.Collect(routeset.Dests(acc.In())), func(p EventPath) { visit(e, vp, p) }))
+		}
+	}
+}
