@@ -39,7 +39,7 @@ Faults that independent models saw while testing format 3, and that have neither
 - **The way back** has no second half. Traces from both ends go dark alike whichever direction fails. A far prober would have to report the probes that it receives, and the pool to merge that into the event's place.
 
 **Delay**
-- In four recorded runs, a slow link was guessed two links from the true one, which is more than "on or near".
+- In five recorded runs, a slow link was guessed two links from the true one, which is more than "on or near". The test of `slow-link-blamed-early` plays only a guess that is one link early.
 
 **Events, on FRR routers** ([incidents](../incidents/README.md) plays the abrupt failures, but CI does not)
 - About one abrupt reroute in twenty keeps "1 of 659 paths unreachable", probably from a trace made during convergence. It did not show in 68 stories of a drop, refusal or loop of up to 3 s before a detour.
@@ -76,6 +76,8 @@ Faults that independent models saw while testing format 3, and that have neither
   With stalls of 0.35 s first, writes took up to 1.2 s in 5 runs of 6, all within the first 5 s. Without them, none did in 9 runs. One write failed, at the first stop, as one that may or may not be stored.
 
 **Outages and their reports**
+- On FRR routers, a core link was drained and restored, and 2 s later a peer dropped or looped six prefixes. A rule on unreachable paths paged under the undone reroute's event and link, though a second event had the true place (3 runs of 3 at `5c24710f`, 1 of 3 at `3eb25180`).
+  If the core link flaps meanwhile, the page has the flap's event and link (2 of 2 on both builds). These pages came 33 to 39 s after the fault, against 21 s with no repair before.
 - An outage on an older event's detour can page under that event's headline, a few seconds before its own event is judged.
 - As a rationed refusal of silent destinations was repaired, its inferred paths became `no_answer` in 3 runs of 5, so the closed event had too few. It did not in 2 runs since silent traces of those paths were stopped.
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.

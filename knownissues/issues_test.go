@@ -43,6 +43,8 @@ var issues = map[string]show{
 	"partial-repair-new-event":     goTest("internal/plan", "TestThePathsThatAPartialRepairLeavesAwayAreNoNewEvent"),
 	"new-leader-gives-no-orders":   goTest("internal/plan", "TestANewLeadersFirstDecisionDoesNotWaitForALargeAtlas"),
 	"rehashed-flows-missed":        goTest("internal/plan", "TestRehashedFlowsAreAlwaysFound"),
+	"small-failure-unseen":         goTest("internal/plan", "TestASmallFailureOnALargeOpenEventsPathsIsShown"),
+	"slow-link-blamed-early":       goTest("internal/quality", "TestFewProbesBlameNoHealthyLink"),
 
 	"hidden-link-lacks-dark-paths": goTest("internal/server", "TestAHiddenLinksEventHasThePathsThatWentDarkBeforeTheIGPNoticed"),
 	"hidden-fault-two-events":      goTest("internal/server", "TestAHiddenFaultThatShowsOnSomePathsIsOneEvent"),

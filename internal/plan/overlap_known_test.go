@@ -4,6 +4,7 @@ package plan_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -54,5 +55,18 @@ func TestThePathsThatAPartialRepairLeavesAwayAreNoNewEvent(t *testing.T) {
 		w.reroute(func(p path) bool { return p.origin()%20 == 0 }, "w1 w2", "d1 d2 d3")
 		w.run(time.Minute)
 		w.wantEvents(1)
+	})
+}
+
+// Only one western origin lies behind the link that fails second.
+func TestASmallFailureOnALargeOpenEventsPathsIsShown(t *testing.T) {
+	layout := func(p path) string { return strings.Replace(fork(p)+" ", "x1 x-0 ", "x1 q1 q2 x-0", 1) }
+	play(t, setup{layout: layout, dests: 4000, vps: 6, budget: 40}, func(w *world) {
+		w.run(warmUp)
+		w.failWest()
+		w.awaitReach(time.Minute, w.awaitEvent(30*second, 1), west)
+		w.run(10 * second)
+		w.reroute(everywhere, "q1", "q3")
+		w.awaitEvent(2*time.Minute, 2)
 	})
 }
