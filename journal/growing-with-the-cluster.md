@@ -62,6 +62,17 @@ On twelve servers the link's other direction became an event of its own, where t
 | All shards count their paths, and 16 probe | Counting is most of the CPU |
 | Less room for calls | Sightings grow with the cluster, and would wait |
 
+**A short black hole looked like a regression, and was not.** An independent model ran [`short-hole.yaml`](growing-with-the-cluster/short-hole.yaml) with 40 shards, and the hole of 25 s was never shown on 4 of 60 seeds, against none before this change.
+[Asking all shards about a broken route](growing-with-the-cluster/all-for-outages.patch) mended one of the four. So we counted the misses on 140 more seeds:
+
+| | Seeds 1 to 60 | 61 to 200 |
+|---|---|---|
+| `3eb25180`, which asks all | 0 | 6 |
+| `5c24710f`, which asks 16 | 4 | 5 |
+| The same, asking all about broken routes | 3 | 6 |
+
+That is 6, 9 and 9 of 200, which these runs cannot tell apart, so the patch was left out. The loss itself is real and older: about one such hole in 25 is missed. In the one that we looked at, a single vantage point had all its paths. It was not traced.
+
 **Left alone:** `widen` adds a whole hop's estimate to itself when that is already the best cell, so an emptied link starts at twice its size. Other rules have been tuned on that.
 
 ## The peak of memory
