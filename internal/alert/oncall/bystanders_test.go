@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 var farHome, farDetour = []int{1, 3, 8, 9, 99}, []int{1, 4, 8, 9, 99}
@@ -83,5 +84,70 @@ func TestAHeadlineCountsEveryPathThatIsMeasuredAsCutOff(t *testing.T) {
 		if n.GetKind() != api.NoticeKind_NOTICE_KIND_OPENED || !strings.HasPrefix(n.GetSummary(), "Event 1: 45 paths unreachable") || strings.Contains(n.GetSummary(), "got through") {
 			t.Error(phase, n.GetKind(), n.GetSummary())
 		}
+	}
+}
+
+func TestAnOutageJustAfterAReroutesRepairIsNotToldAsTheReroute(t *testing.T) {
+	s := newScene(t, bank)
+	s.watcher.Host, s.truth = twoEvents{scene: s}, map[*api.Path]*api.Route{}
+	s.move("ams", 3, s.way(farHome...), s.way(farDetour...))
+	s.run(5 * time.Second)
+	s.then(farDetour, 20*time.Second)
+	s.end(undone)
+	s.run(10 * time.Second)
+	s.sequel(s.paths)
+	dark := s.way(farHome[:3]...)
+	dark.Stop = api.Stop_STOP_DARK
+	for i, p := range s.paths {
+		p.NewRoute, p.Route, s.earlierPaths[i].Route = dark, dark, dark
+	}
+	s.run(time.Minute)
+	summary, a := s.expect("opened")[0].GetSummary(), s.state().Alerts[0]
+	if !strings.HasPrefix(summary, "Event 2: 3 paths unreachable") || len(a.Parts) > 0 || len(a.Claim.Events) != 1 {
+		t.Errorf("it claims the events %v and %v, and says: %s", a.Parts, a.Claim.Events, summary)
+	}
+}
+
+// drainAndCut moves a hundred paths off the link from 2 to 6, which is ours, as so many of them come to end on a way.
+func (s *scene) drainAndCut(paths int, stop api.Stop, way ...int) {
+	s.truth = map[*api.Path]*api.Route{}
+	home, end := s.way(2, 6, 66, 70, 99), s.way(way...)
+	home.MeasuredAt, end.Stop = wire.Stamp(s.now.Add(-time.Second)), stop
+	s.move("ams", paths, home, end)
+	s.move("ams", 100-paths, home, s.way(2, 7, 66, 70, 99))
+	s.event.Cause = causeOf("LINK r2 p6")
+	s.run(90 * time.Second)
+}
+
+// quietOfDrains are the ways to say that such a drain pages nobody, though the peer's faults do.
+var quietOfDrains = map[string]func(*testing.T) *scene{
+	"a window": func(t *testing.T) *scene {
+		s := newScene(t, bank)
+		if err := s.plan(&api.Window{Hops: []string{"192.0.2.6"}, AllowUnreachable: true}); err != nil {
+			t.Fatal(err)
+		}
+		return s
+	},
+	"a rule on the peer": func(t *testing.T) *scene {
+		s := newProvider(t)
+		s.watcher.setup.Load().Rules = []alert.Rule{{Name: "peer", MinUnreachable: 3, Neighbours: []string{"2"}}}
+		return s
+	},
+}
+
+func TestAQuietRerouteHidesNoBlackHoleElsewhereThatBeginsWithIt(t *testing.T) {
+	for name, begin := range quietOfDrains {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t)
+			s.drainAndCut(3, api.Stop_STOP_DARK, 2, 7, 66)
+			if summary := s.expect("opened")[0].GetSummary(); !strings.HasPrefix(summary, "Outage: 3 paths unreachable") || !strings.Contains(summary, "192.0.2.66") {
+				t.Error(summary)
+			}
+			for _, stop := range []api.Stop{api.Stop_STOP_DARK, api.Stop_STOP_UNREACHABLE} { // the work's own
+				s = begin(t)
+				s.drainAndCut(3, stop, 2)
+				s.expect("")
+			}
+		})
 	}
 }

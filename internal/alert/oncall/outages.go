@@ -131,18 +131,17 @@ func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
 	if e != nil && p.From < wire.Time(e.GetBeganAt()).Add(-earlySign) { // the event only found it so
 		c.Event, c.Earlier, e = p.Earlier, 0, r.events[p.Earlier]
 	}
-	for r.bystander(e, p.Spell) {
+	for r.bystander(e, c) {
 		c.Event, c.Earlier, e = c.Earlier, 0, r.events[c.Earlier]
 	}
 	if e.GetClosedAt() != nil && p.From > wire.Time(e.GetClosedAt()) { // only its place can tell whether the event has left it so
 		c.Event, c.Earlier, e = 0, c.Event, nil
 	}
 	if c.Began, c.Closed = wire.Time(e.GetBeganAt()), wire.Time(e.GetClosedAt()); e != nil {
-		c.Quiet = !notes.Concerns(r.rule, e.GetCause()) || r.excused(e) || p.From < r.from && e.GetClosedAt() != nil
+		c.Quiet = r.quiet(e) || p.From < r.from && e.GetClosedAt() != nil
 		c.Ripe = r.cfg.Ripe(e, r.now.Std()) && p.Traced > wire.Time(e.GetClosedAt())
 	} else {
-		cause := impact.CauseAt(notes.Territory, p.Break)
-		c.Quiet = !notes.Concerns(r.rule, cause) || r.excusedAlone(c, cause) || p.From < r.from
+		c.Quiet = r.quietAlone(c)
 		c.Ripe = r.now.Sub(p.From) >= r.cfg.Waits()+eventAwaited && (p.Event != 0 || !r.Host.Mixed()) // an older server could not keep its alert
 	}
 	if c.Ripe && r.confirmed(c) {
@@ -153,15 +152,30 @@ func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
 
 // bystander reports whether an event has only moved a path that something else has cut off: it did not begin with the spell,
 // and nearly all its paths arrive. journal/bugs/dark-path-told-as-reroute.md has the reasons.
-func (r *ruling) bystander(e *api.Event, spell cutoff.Spell) bool {
+func (r *ruling) bystander(e *api.Event, c outage.Cut) bool {
+	if e == nil || e.GetClosedAt() != nil || r.claimed(e.GetId()) {
+		return false
+	}
+	// Time alone is too little to keep a page back, if packets vanish where the rule would page. A refusal may come from any router on the way.
 	began := wire.Time(e.GetBeganAt())
-	if e == nil || e.GetClosedAt() != nil || r.claimed(e.GetId()) || spell.Through.Sub(began) < converging && began.Sub(spell.From) < converging {
+	if together := c.Through.Sub(began) < converging && began.Sub(c.From) < converging; together && (c.Refused || !r.quiet(e) || r.quietAlone(c)) {
 		return false
 	}
 	d, err := remember(r.looking, about(e, description, ""), describeEvery, func() (*api.Description, error) {
 		return r.DescribeEvent(r.ctx, &api.DescribeEventRequest{Id: e.GetId()})
 	})
 	return err == nil && mostlyArrive*max(d.GetAll().GetUnreachable(), r.measured[e.GetId()]) < d.GetAll().GetPaths()
+}
+
+// quiet reports whether an event's paths are no news to the rule.
+func (r *ruling) quiet(e *api.Event) bool {
+	return !r.notes.Concerns(r.rule, e.GetCause()) || r.excused(e)
+}
+
+// quietAlone is quiet for a path that goes by its own break.
+func (r *ruling) quietAlone(c outage.Cut) bool {
+	cause := impact.CauseAt(r.notes.Territory, c.Break)
+	return !r.notes.Concerns(r.rule, cause) || r.excusedAlone(c, cause) || c.From < r.from
 }
 
 func (r *ruling) excused(e *api.Event) bool {

@@ -126,7 +126,7 @@ func (r *ruling) withToll(e *api.Event, cuts outage.Cuts, found uint32) (outage.
 	if i := slices.IndexFunc(r.claimants, func(a *alert.Alert) bool { return slices.Contains(a.Parts, id) }); i >= 0 && len(cuts) == 0 {
 		more.Earlier = r.claimants[i].Event
 	}
-	more.Quiet = !r.notes.Concerns(r.rule, e.GetCause()) || r.excused(e)
+	more.Quiet = r.quiet(e)
 	switch {
 	case open:
 		t.outdated = t.now < measured/2 && impact.OneIn(e, host.SampleSize) > 1
@@ -152,6 +152,8 @@ func (r *ruling) withToll(e *api.Event, cuts outage.Cuts, found uint32) (outage.
 		more.Sure = float64(seen-min(seen, measured)) + float64(less(t.now)-seen)*share
 	case brief && t.seen > 0 && !r.claimed(id):
 		cuts = append(cuts, outage.Cut{Path: cutoff.Path{Spell: cutoff.Spell{Event: id}}, Sure: float64(less(t.worst)), Each: t.each, Over: true, Quiet: more.Quiet})
+		return cuts, nil
+	case t.worst == 0 && !r.claimed(id): // it has cut nothing off, so a later fault has those of its paths that are now
 		return cuts, nil
 	default:
 		left, err := r.leftBy(e)
