@@ -33,7 +33,7 @@ var issues = map[string]show{
 
 	"quiet-reroute-hides-outage":   goTest("internal/alert/oncall", "TestAQuietRerouteHidesNoOutageElsewhereThatIsLargeOrRefused"),
 	"outage-told-as-reroute":       goTest("internal/alert/oncall", "TestAnOutageIsNotToldAsTheRerouteThatBeginsWithIt"),
-	"listed-path-dark-in-reroute":  goTest("internal/plan", "TestAListedPathThatGoesDarkDuringARerouteIsAnEvent"),
+	"listed-path-dark-in-reroute":  goTest("internal/plan", "TestAListedPathsBreakDuringARerouteOutlivesAnElectionOrAnUndo"),
 	"moved-twice-missed":           goTest("internal/plan", "TestALaterEventFindsThePathsThatAnEarlierOneOnlyInfers"),
 	"narrow-peering-late":          score("journal/bids/narrow.yaml", "reached_share", 1, 1),
 	"shift-on-detour-unseen":       goTest("internal/plan", "TestAShiftOnADetourIsAlwaysShown"),

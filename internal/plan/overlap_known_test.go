@@ -22,15 +22,24 @@ func TestALaterEventFindsThePathsThatAnEarlierOneOnlyInfers(t *testing.T) {
 	})
 }
 
-func TestAListedPathThatGoesDarkDuringARerouteIsAnEvent(t *testing.T) {
-	play(t, setup{}, func(w *world) {
-		listed := path{"bos", 40}
-		w.list(10*second, listed.dest)
-		w.westEvent()
-		w.run(20 * second)
-		w.reroute(func(p path) bool { return p == listed }, "x1", "drop")
-		w.await(time.Minute, "an event of its own", func() bool { return len(w.catalog.Events().All()) == 2 })
-	})
+func TestAListedPathsBreakDuringARerouteOutlivesAnElectionOrAnUndo(t *testing.T) {
+	for _, then := range []string{"election", "undo"} {
+		t.Run(then, func(t *testing.T) {
+			play(t, setup{dests: 600}, func(w *world) {
+				listed := path{"bos", 40}
+				w.list(10*second, listed.dest)
+				_, undo := w.westEvent()
+				w.run(20 * second)
+				w.reroute(func(p path) bool { return p == listed }, "x1", "drop")
+				if w.run(30 * second); then == "undo" {
+					undo()
+				} else {
+					w.elect()
+				}
+				w.awaitEvent(2*time.Minute, 2)
+			})
+		})
+	}
 }
 
 func TestHolesOnTwoBranchesOfOneASAreTwoEvents(t *testing.T) {

@@ -106,6 +106,47 @@ func TestOneListedPathThatMovesOrGoesDarkIsAnEvent(t *testing.T) {
 	}
 }
 
+func TestAListedPathThatGoesDarkDuringARerouteIsAnEvent(t *testing.T) {
+	play(t, setup{}, func(w *world) {
+		listed := path{"bos", 40}
+		w.list(10*second, listed.dest)
+		w.westEvent()
+		w.run(20 * second)
+		w.reroute(func(p path) bool { return p == listed }, "x1", "drop")
+		w.await(time.Minute, "an event of its own", func() bool { return len(w.catalog.Events().All()) == 2 })
+	})
+}
+
+func TestAListedPathsBreakDuringARerouteIsShownOnlyIfItOutlastsConvergence(t *testing.T) {
+	for _, after := range []time.Duration{5 * second, 70 * second} {
+		t.Run(after.String(), func(t *testing.T) {
+			play(t, setup{dests: 600}, func(w *world) {
+				listed := path{"bos", 40}
+				w.list(10*second, listed.dest)
+				first, _ := w.westEvent()
+				cut := func() (mend func()) { return w.reroute(func(p path) bool { return p == listed }, "x1", "drop") }
+				w.run(after)
+				mend := cut()
+				w.run(35 * second)
+				mend()
+				w.run(time.Minute)
+				w.wantEvents(1)
+
+				mend = cut()
+				own := w.awaitEvent(75*second, 2)
+				if n := w.count(own, everywhere).Reported(); n != 1 || w.event(own).Example.Dest != listed.addr() {
+					w.Fatalf("its event reports %d paths\n%s", n, w)
+				}
+				mend()
+				w.awaitStatus(30*second, own, event.Undone)
+				w.run(30 * second)
+				w.wantEvents(2)
+				w.awaitStatus(0, first, event.Open)
+			})
+		})
+	}
+}
+
 // A connection that is reset loses the answer that was on its way.
 func TestAListedPathIsTracedSoonAfterItsOrderWasLost(t *testing.T) {
 	play(t, setup{vps: 1}, func(w *world) {

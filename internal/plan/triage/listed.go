@@ -1,6 +1,8 @@
 package triage
 
 import (
+	"time"
+
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/prober/probe"
@@ -52,15 +54,23 @@ func (c *looseChange) leftUnheard() bool {
 // sightListed has the change of a path on the watchlist made an event by itself, once nothing else has explained it.
 // No roll call will bear it out, so the path itself is asked again. The pool is told until it has had room.
 func (p *Triage) sightListed(now route.Time, c *looseChange) {
-	// An import may have been stale, and a path that an event has moved goes on changing while routers converge.
-	if now.Sub(c.Key.At) < aloneAfter && !c.New.Stop.Broken() || c.Taken || c.claimed || c.Decided || c.Imported || c.leftUnheard() || c.faint || c.Old.Stop.Broken() || c.undoes != nil ||
-		p.Watchlist.Interval(p.Table.Addr(c.Dest)) == 0 || !c.Stands() || c.V.Claimed(c.Dest) > 0 || len(c.V.Formers(c.Dest)) > 0 {
+	// An import may have been stale.
+	if now.Sub(c.Key.At) < aloneAfter && !c.New.Stop.Broken() || c.Taken || c.claimed || c.Imported || c.leftUnheard() || c.faint || c.Old.Stop.Broken() || c.undoes != nil ||
+		p.Watchlist.Interval(p.Table.Addr(c.Dest)) == 0 || !c.Stands() {
+		return
+	}
+	// A path that an event has moved goes on changing while routers converge. Only a break that outlasts that is its own.
+	var wait time.Duration
+	if c.moved = c.moved || c.V.Claimed(c.Dest) > 0 || len(c.V.Formers(c.Dest)) > 0; c.moved {
+		wait = term.Converging
+	}
+	if c.moved && !c.New.Stop.Broken() || !c.moved && c.Decided || now.Sub(c.Key.At) < wait {
 		return
 	}
 	sight := func() {
 		if c.lasts = true; len(c.Zones) > 0 {
 			s := p.sighting(c, c.Zones[0])
-			s.Listed, s.Hinted = true, true
+			s.Listed, s.Hinted, s.Waited = true, true, wait
 			p.Outbox.Sightings = append(p.Outbox.Sightings, s)
 		}
 	}

@@ -99,6 +99,8 @@ type looseChange struct {
 	claimed bool
 	// lasts says that its path is on the watchlist, and has been found on the new route again.
 	lasts bool
+	// moved says that its path is on the watchlist, and that an event had moved it too.
+	moved bool
 	// unheard is as noteHeard returned it.
 	unheard probe.TTLSet
 	// faint says that it is only a silence of routers, which may have run out of replies.
