@@ -76,6 +76,7 @@ Faults that independent models saw while testing format 3, and that have neither
   With stalls of 0.35 s first, writes took up to 1.2 s in 5 runs of 6, all within the first 5 s. Without them, none did in 9 runs. One write failed, at the first stop, as one that may or may not be stored.
 
 **Outages and their reports**
+- On FRR routers, a black hole that began 2 s after the repair of an unrelated reroute paged after 33 to 39 s, against 21 s with no repair before.
 - An outage on an older event's detour can page under that event's headline, a few seconds before its own event is judged.
 - As a rationed refusal of silent destinations was repaired, its inferred paths became `no_answer` in 3 runs of 5, so the closed event had too few. It did not in 2 runs since silent traces of those paths were stopped.
 - Of 1,500 dark paths, 500 got a detour. The closed headline had about 1,470, though the labels summed to 1,500.
