@@ -760,3 +760,75 @@ These were reviewed by reading: the planner's from their code, the seeded simula
 | The second-event test exempts traces that straddle the failure | **Too loose.** It drops every path with a trace begun in that half second, with no cap, and checks nothing else of them. They should still have to end on the true route. |
 | `dtrack` must beat `sweep`, not double it | Weaker: a margin of one change passes. It guards a baseline, and no promise. |
 | `why` may give any rank | Weaker: a wrong rank passes. It guards no promise. |
+
+## The fourteenth check
+
+An independent model, which wrote none of the product and made no fix, checked `5c24710f`. For the first time that included full size, on separate machines.
+**Nothing acknowledged was lost, no route went back, no budget was passed, no path was dropped, and nothing stale was served as current. Two other answers were wrong, and one sentence of the manual was false.**
+
+### At full size
+
+Three servers and four machines of load, of 8 cores each, ran `bad-day.yaml` twice with seed 68101. Beside each part of `bench`, a new recorder called single servers, imported late traces, asked for traces and set a label.
+It copied the packets of four probers from the wire, and froze one of them twice for 18 s. It shares no code with the product. Each of its checks noticed a planted breach.
+
+| | First run | Second run |
+|---|---|---|
+| Faults, by the scenario's clock | One server lost power at 14 s. One was paused at 58 s for 13 s, one cut off at 86 s for 18 s, and one wiped at 122 s | One lost power at 12 s, and went back to that disk at 62 s. Another was cut off at 68 s for 18 s, while the first caught up. All three lost power at 118 s |
+| Calls recorded | 62,432 | 68,774 |
+| 1. An acknowledged import is in every later history | 29,581 cases | 32,512 |
+| 2. No older route or check after a newer | 59,570 | 65,716 |
+| 3. The busiest second on the wire | 294 of 300 | 294 |
+| 4. A path across a lead is in the account; a proof is a reply on the wire | 2,758; 1,533 | 2,572; 1,636 |
+| 5. A server that is cut off answers nothing; nothing is current after 10 s without a packet | 394; 460 | 412; 1,010 |
+| `bench`'s own counts of breaches, in all parts | 0 | 0, but it exited 1 for a late closing. One part's simulator fell behind |
+| A returning server was ready after | 18 and 22 s | 18 to 32 s |
+| Longest time without answers | 2.3 s | 28 s |
+
+| Found | Outcome |
+|---|---|
+| **The link of a million paths was repaired while all servers were down, and its event was still open 128 s later**, with 915,000 paths inferred to be away. In the first run it closed in 7 s | Open, and the cause is not known. A lone link of 25,000 paths closed in time after such an outage. |
+| When an event was split, three paths that had read `changed` read `superseded`, and its count of changed paths fell from 3,915 to 2,817. The one that was followed had its proof in the new event | That is by design, but the manual said that `changed` is never taken back. It now tells of splits |
+| 420 comparisons found a served route that was not the history's last row | In each, that row was marked `mixed`, which by the store's notes does not become the route. A second check that skips such rows found nothing. Both were kept |
+| Just after all servers came back, four traces were refused because their healthy probers were "offline" | They had not yet called again. It costs time, but that code does not invite a retry |
+| In the first run the new peering was merged into the depeering. Neither run found it, or the shifted prefixes, whole | These are known issues |
+
+The recorder saw no path pending in either run, so it says little about that deadline. Its other checks of promise 4 and of the budget cover 16 of the 400 probers.
+
+### At small size
+
+These used the tenth check's harness and `audit/`, on three cores that other work shared. Every run is listed.
+
+| Commit, seed | Run | Calls | Checks that failed |
+|---|---|---|---|
+| `1cc99cc4`, 4101 | Mixed faults | 27,043 | A watchlist's path waited 16.9 s |
+| `76c73bd6`, 4201 | A rolling upgrade from the real 0.4.0, then faults | 35,152 | none |
+| `76c73bd6`, 4202 | `audit` | | none of 54 |
+| `5c24710f`, 5300 | Servers and probers killed, paused, cut off and rolled back; a server wiped | 31,080 | A watchlist's path waited 16.4 s. One new stream sent nothing for 5 s |
+| `5c24710f`, 5301 | That upgrade, with one server going back, then faults | 34,022 | **A healthy link was blamed for delay, for sure,** in one partial minute. A prober had no acknowledgement for 9.9 s |
+| `5c24710f`, 5302 | `audit` | | none of 54 |
+
+The waits came while probers' connections were being reset. The silent stream may be the harness's fault, since it goes on dropping packets of ports that can be used again. That was not proved.
+The check of reports also failed in all four runs of that harness, and was left as it is. It lacks two rules of the manual: a path stops counting when it is seen back, and outages with no event count too. So reports' figures were not checked.
+
+### What was released
+
+All of this passed at `1cc99cc4` and at `5c24710f`.
+
+- Three servers with a key, of each of `78dd322`, `1fb2b1e`, `acafab4` and `9aff3125`, were stopped or killed during imports, with one event closed and one open. The new program served the same routes, histories, events and settings at every server, and had every acknowledged import. The open event then closed, the next was found, and the old backup was restored. Each had only 48 probed paths.
+- The 118 commands in the code blocks of 0.4.0's manual exit as they did. The 22 that send real packets, name other machines or play scenarios were only parsed, and no output was compared.
+- The program was installed from a git URL, from a module's zip, and by unpacking the Debian package. Each found an event and its undo, and served its page. The package's scripts and units were not run.
+
+### Changed tests
+
+No change since `3eb25180` was wrongly eased. This review was by reading.
+
+| Change | Verdict |
+|---|---|
+| Eight tests of peers from before 0.4.0 were deleted | Looser but right. Old probers are refused. Old command lines are not, and the changelog warns of that |
+| The upgrade test waits for discovery while it makes progress, and is not raced | Looser but right: the wait is set-up, and its programs were never built with the detector |
+| Beyond 16 shards, fewer parts of `bench` read each canary | Looser but right |
+| The lab's hijack is announced by one way only | Looser but right. The other way is no longer played |
+| Four plays for `work-pages-beside-a-change`, and more seeds for `false-events` | Stricter: each makes it harder to call the issue mended, and no seed was dropped |
+| The lost zone is planted in both copies of its line; a merged path reads `budget`; scamper's rounds; moved tests and pages; a test that no longer inherits its caller's settings; the order of CI | As strict |
+
+**Not run:** jumping clocks and full disks, a prober's power loss, five servers, feeds, and an upgrade at full size.

@@ -6,6 +6,29 @@ Their network is a tunnel that takes about a core of each, and machines of one r
 
 **In short:** events wait for the planner's choice of probes, and reads wait for cores. Neither waits for disks, the network or the hop cap.
 
+## The same seed at `5c24710f`
+
+This is one more run of seed 67013, on other machines, with [all its figures](where-the-time-goes/seed-67013-again.txt). The host withheld 14% of one machine of load, whose simulator once replied 0.7 s late, so strictly the run does not count. The limits are those of the next section.
+
+| Event; vantage points | Detected | Reported a path: half / 90% / last | Found 99% | Reached, in the worst part | Saw the undo |
+|---|---|---|---|---|---|
+| link; 270 | 1.7 | 2.8 / 3.2 / 7.3 | 2.8 / 3.3 / 7.3 | 3.0 | 7.3 / 7.9 / 7.9 |
+| depeer; 400 | 4.7 | 4.8 / 6.8 / 13 | 12 / 15 / 115 | **no: precision 0.96** | – |
+| shift; 6 | 70 | 70 / 70 / 70 | 70 / 125 / 125 | **no: 125 s** | 15 / 15 / 15 |
+| peering; 399 | 6.8 | 10 / 14 / 18 | 29 / 57 / – | 57 | 18 / 18 / 18 |
+| hole; 65 | 14 | 19 / 23 / – | 21 / 26 / – | **no: precision 0.85** | 5.8 / 6.0 / 6.0 |
+
+| From 40 to 135 s | |
+|---|---|
+| A server's time | 64 to 72% computing, 16 to 18% in the kernel and sending, 1 to 2% on disk, 8 to 19% idle |
+| Its cores; for each probe | 5.4 to 6.1; about 150 µs. The limit is 9 |
+| Reads: typical; slowest 1% | 36 ms; 193. The limit is 4 |
+| A vantage point's 300 probes a second | watch 134, reach 52, verifying 43, routes 39, triage 19 |
+
+**That is two events of five, where the earlier run of this seed had four.** The peering no longer stalled, no path stayed pending, and the link's undo took 8 s against 13. There was one false event.
+The three misses are of grouping, and not of finding. The de-peering and the hole were found whole, but listed paths of others in some parts. The shift had 99% at 60 s, and its event was then merged into a later one, from which the scorer dates it.
+One run each cannot say whether the changes between the two builds did that. **What stands in the way** of speed is as before: the profile is flat, and [no one change halves a probe's cost](cost-of-a-probe.md).
+
 ## After the planner was made cheaper
 
 This is one run of seed 67013, [with the later build and the method of these runs](full-size-runs.md#with-a-cheaper-planner-and-its-new-loop). [All its figures](where-the-time-goes/seed-67013.txt) are kept. The sections after this one are of `d2581d1a`, and explain the terms.
