@@ -177,6 +177,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Seeing a gain: a truth that follows, and pairs of runs](seeing-a-gain.md)
 - [A gate that shows a change to be neutral](decision-gate.md)
 - [The main job at full size, build by build](full-size-runs.md)
+- [The figures behind the manual's benchmarks](final-figures.md)
 - [The rivals, and why `zones` misses](rivals.md)
 - [Where `eval` spends its time](eval-speed.md)
 - [Checking half a million reads for order](read-order.md)
