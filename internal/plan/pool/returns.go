@@ -14,6 +14,8 @@ type returns struct {
 	back, all int
 	// lastBack has, by shard, what all came to with its latest look that found a path back.
 	lastBack map[int]int
+	// mostlyBack has when each shard's latest looks came, if they found three in four back.
+	mostlyBack map[int]route.Time
 	// ebbed is since when most have been back.
 	ebbed route.Time
 	spell spell
@@ -57,10 +59,15 @@ func (r *returns) add(now route.Time, shard, back, away int) {
 		r.run = 0
 	}
 	if r.lastBack == nil {
-		r.lastBack = map[int]int{}
+		r.lastBack, r.mostlyBack = map[int]int{}, map[int]route.Time{}
 	}
 	if back > 0 {
 		r.lastBack[shard] = r.all + back
+	}
+	if back < 3*away {
+		delete(r.mostlyBack, shard)
+	} else if back > 0 {
+		r.mostlyBack[shard] = now
 	}
 	r.back, r.all, r.spell.looks = r.back+back, r.all+back+away, r.spell.looks+back+away
 	r.spell.back += back
@@ -126,7 +133,9 @@ func (r *returns) over(now route.Time, paths []int, failed bool) bool {
 	// It takes about two looks for each shard to hear from all.
 	heard, lately := 0, max(enough, enough*len(paths)/16)
 	for shard, last := range r.lastBack {
-		if r.all-last < lately {
+		// Slow planners bring many looks at once, so the latest may always be those of a few shards.
+		at, mostly := r.mostlyBack[shard]
+		if r.all-last < lately || mostly && now.Sub(at) <= lookLife && now.Sub(r.ebbed) >= lull {
 			heard += paths[shard]
 		}
 	}
