@@ -35,6 +35,29 @@ The de-peering was reached after 53 s against 81, and the peering after 43.5 aga
 Seed 67012 ran for 190 s with all five changes and the first patch below, and has no baseline in `eval`. It reached 5 of 5, with no repair shown as an event and no swallowing over 0.002.
 It had 10 duplicates, 2 `false_changed` and 2 `late_closings`. **Its peering was still open 44 s after the undo,** with nine looks in ten back. The rest were at 28 emptied sites that no path returned to, and each dip below three in four began its wait again. Whose sites those are was not traced.
 
+## Planners that report seldom
+
+On real servers (`5c24710f`, `bad-day.yaml`, seed 68101), all servers lost power at 118 s and were ready by 154 s. The link of a million paths was repaired at 135 s.
+Its event was still open at 263 s, though its hop had answered looks since 151 s.
+
+The pool closes an event once shards with half of its paths have found one back among the last 30 looks. A planner that works only every few seconds reports 20 or more at once.
+The last 30 are then those of two or three shards, however many are back. The other rule, for unopposed looks, wants a call from every shard in every second.
+Now a shard also counts if its latest looks came within 8 s and three in four were back, once most paths have been back for 12 s. The wait leaves prompt closings as they were: the gate is equal in its 16 quick cases.
+
+| After an outage of 28 s, in `eval` | Before | After |
+|---|---|---|
+| 16 vantage points, a link of 150,000, 2 shards, prompt planners, six seeds | All close | Not run |
+| The same with 8 shards, and planners stalled for 1.5 s at a time, four seeds | All close | Not run |
+| Stalled for 3 s, seed 1 | Open 70 s after the repair, though nearly every vote is "back" | Closes 37 s after the repair, 15 s after the last prober's return |
+| Stalled for 3 s, three other seeds | All close | Not run |
+| `bad-day.yaml` at full size, 68101, stalled for 1.5 s | Closes at 163 s | Not run |
+| `TestARepairIsSeenByPlannersThatReportSeldom` | Fails on 2 seeds of 6, as on `3eb25180` | Passes on 10 of 10 |
+
+**That this was the real run's cause is inferred.** Its planners' gaps were not recorded. At one vantage point the link's replies came in bursts up to 4 s apart, and a look's trace followed it by 6 s.
+
+**A wrong guess.** A new leader asks only the paths that it has seen off the hop, if it has any, and after a repair those are the few that stay away for other reasons.
+Stories with up to one such path in 30 all closed within 6 s. The bursts at single paths on the wire looked like that, but had the size of tests of swaps.
+
 ## What was not merged
 
 - [**Loops wait for a converging event**](repairs-at-full-size/loops-wait.patch). Most duplicates of a wide peering are loops of its first seconds. They count as outages, so they skip the 10 s that other small changes wait.
