@@ -832,3 +832,25 @@ No change since `3eb25180` was wrongly eased. This review was by reading.
 | The lost zone is planted in both copies of its line; a merged path reads `budget`; scamper's rounds; moved tests and pages; a test that no longer inherits its caller's settings; the order of CI | As strict |
 
 **Not run:** jumping clocks and full disks, a prober's power loss, five servers, feeds, and an upgrade at full size.
+
+### After the last fixes
+
+The fixes that followed were of paging beside a quiet reroute, of listed paths in a reroute, and of [planners that report seldom](repairs-at-full-size.md#planners-that-report-seldom).
+
+**At full size,** a second independent model repeated the second run on `5a42d4d6`, which has them all. It found no breach of the five promises, in 16,753, 43,862, 448,064, 3,630 and 648 cases.
+The repeat was not clean. The plan of faults had to be rebuilt from logs. After the loss of all power one server refused its damaged disk, probably because the kit's rollback copies without a sync, and the other two waited for it. Its data was moved aside by hand, so the outage took 201 s and not 28.
+The link's event closed 25 s after service returned. That does not confirm the fix, since the story differs, and `bench` counted 3 to 5 late closings in every part. One proof moved to another event, as in a split, and 18 `mixed` rows were flagged as before.
+The check that closed rounds stay closed missed its planted breach, so that was not checked. Nor was the deadline of pending paths.
+
+Beside it, `bad-day.yaml` ran on the same commit with no faults and seed 68201. It reached the link in 3.8 s, the de-peering in 14 s and the hole in 85 s. The shift was reached in its main part, but not in three parts of 8 paths each, and the peering had a recall of 0.94.
+So that is three of five. No promise was broken, and one part had a `false_changed`. A server took 5.6 cores and 9.1 GB, and the slowest 1% of reads 193 ms.
+
+**At small size,** we ran the first model's script unchanged on `419efba2`, which lacks only the last of those fixes. Seeds 5400 to 5402 had 84,031 calls under faults and through an upgrade from 0.4.0, and an `audit`. The released data opened whole.
+
+| Check that failed | What it showed |
+|---|---|
+| `event_routes` | One of 3,404 routes of an inferred path was wrong. It was not traced, and may be `imported-return-as-move` |
+| `watchlist` | One wait of 17.4 s on an interval of 10, during a rollback, a kill and resets |
+| `audit`, 4i | An open event ended with 48 paths as `budget`, which is `stays-checked-late` |
+| `audit`, 4k, 4m and 7d | No breach, but no cases either, so they prove nothing on this seed. The planted breach of 2g was missed too |
+| `summary` | As before |

@@ -5,7 +5,7 @@ Faults that independent models saw while testing format 3, and that have neither
 **Promises**
 - On real servers, `bad-day.yaml` with seed 67012 showed a second round of the link 44 s after its repair, which [is not explained](repairs-at-full-size.md#what-is-left). The fixes for the other repairs that were shown as events have not run on real servers.
   In `eval`, that seed's peering was still open 44 s after its undo, though every look found its path back.
-- On real servers, `bad-day.yaml` with seed 68101 left the link open after a repair during a loss of all power. [A likely cause is fixed](repairs-at-full-size.md#planners-that-report-seldom), and the run has not been repeated.
+- On real servers, `bad-day.yaml` with seed 68101 left the link open after a repair during a loss of all power. [A likely cause is fixed](repairs-at-full-size.md#planners-that-report-seldom), and [the one repeat](independent-check.md#after-the-last-fixes) was not clean.
 - Planners still fill their cores in `bad-day.yaml`. One that falls behind now [sheds optional work](deadline.md), which has not run on starved real servers.
 - `faults.yaml` with seed 4 ends with one of `late_closings`, for a repair 2 s before all servers are killed. That was on starved cores, with `aa9754b6` too.
 - `failover.yaml` had no `reissued_probes` in [six runs](bugs/traces-repeated-across-failovers.md#six-more-seeds), which is too few to call that mended. The check misses a repeat for one hint or alert under one leader.
