@@ -65,7 +65,7 @@ func (a attempt) busy() bool { return a.err == nil && a.res.StatusCode == http.S
 
 // Do implements connect.HTTPClient.
 func (p *pool) Do(req *http.Request) (*http.Response, error) {
-	req.Header.Set("User-Agent", "changewatch") // a server of 0.4.0 refuses some edits under the library's own name
+	req.Header.Set("User-Agent", "changewatch")
 	if p.token != "" {
 		req.Header.Set("Authorization", "Bearer "+p.token)
 	}

@@ -65,7 +65,7 @@ A model that wrote none of the product checked [growth and rolling upgrades](cha
 |---|---|
 | [Shards can be added while it runs](../docs/recovery.md#adding-shards) | S1: a read shows every vantage point acknowledged before it, once, even at a server that slept through its placement. S2: none moves, and no shard goes. The older checks cover cursors |
 | A backup has all that was acknowledged | S3: so does each one that is restored, and a salvage with one disk from before most of the growth |
-| [The version rises once all are upgraded](../docs/operations.md#upgrading-from-040) | S4: not sooner, and it never falls. The old build runs until then, and refuses afterwards |
+| [The version rises once all are upgraded](../docs/operations.md#upgrading-from-050) | S4: not sooner, and it never falls. The old build runs until then, and refuses afterwards |
 | [Only a slow link is blamed](../docs/delay-and-loss.md) | Q1: one link adds 40 ms, and no other is blamed for sure. Q2: a minute once served stays the same, and no fault ends the degradation |
 
 Every run is listed. Three shared six cores, with other tests beside them. On six servers with `--replicas 3`, one failed at a time.

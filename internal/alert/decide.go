@@ -62,7 +62,7 @@ type Alert struct {
 	// Claim is set once it has told of an outage, and Parts are the other events that have had those paths.
 	Claim *outage.Claim `cbor:"28,keyasint,omitempty"`
 	Parts []uint64      `cbor:"29,keyasint,omitempty"`
-	// Spread and Breaks are for release 0.4.0, which also used the keys 21, 23, 26 and 27.
+	// Spread and Breaks are as release 0.4.0 stored them, which also used the keys 21, 23, 26 and 27.
 	Spread *Spread  `cbor:"18,keyasint,omitempty"`
 	Breaks []string `cbor:"20,keyasint,omitempty"`
 	// Unheard are the vantage points that it is about, if it follows no event.

@@ -7,7 +7,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// Release 0.4.0 kept no claims, and drops them if it leads during an upgrade. It had a hidden alert for each further event of an outage.
+// Release 0.4.0 kept no claims. It had a hidden alert for each further event of an outage.
 
 // Spread names the alert that such a one was part of.
 type Spread struct {

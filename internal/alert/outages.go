@@ -274,7 +274,6 @@ func (s *State) page(cfg Config, look *Look, a *Alert, o *Outage) {
 		a.Claim.Follow(a.Event)
 	}
 	a.Claim.Add(o.Cuts, now)
-	a.Breaks = slices.Clone(a.Claim.Hops)
 	a.takeParts(o)
 	a.keep(o)
 	if p.Tally = (&Tally{}); a.Postings == nil {

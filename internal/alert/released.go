@@ -76,10 +76,3 @@ func (s *State) AsPosted(n *api.Notice) (proto.Message, error) {
 	then := dynamicpb.NewMessage(shape)
 	return then, proto.Unmarshal(data, then)
 }
-
-// KeepToReleased has the waiting notices sent as a server of the last release would send them, since one may lead next.
-func (s *State) KeepToReleased() {
-	for _, l := range s.Outbox {
-		l.Format = min(l.Format, letterFormat-1)
-	}
-}

@@ -188,7 +188,7 @@ func (s *State) tag(sight *Sight, look *Look) {
 		plan := w.Plan.Is
 		i, tagged := slices.BinarySearch(plan.GetEventIds(), e.GetId())
 		covers, near := w.weigh(sight.Site)
-		if delete(w.Near, e.GetId()); !covers && len(near) > 0 && len(w.Near) < mostNear && !look.Mixed {
+		if delete(w.Near, e.GetId()); !covers && len(near) > 0 && len(w.Near) < mostNear {
 			if w.Near == nil {
 				w.Near = map[uint64][]route.Addr{}
 			}

@@ -80,11 +80,3 @@ func (d *Degradation) scantVerdict(s Symptom, usual float64) Verdict {
 	}
 	return Raised
 }
-
-// AsOfSecondVersion leaves out what release 0.4.0 did not store.
-func (s *State) AsOfSecondVersion(sheet *Sheet) {
-	s.Baselines, s.FailedOver, sheet.RepliesOnly = nil, 0, nil
-	for _, d := range s.Degradations {
-		d.Heard, d.Scant, d.RepliesOnly, d.Echoes, d.Withdrawn = 0, [Symptoms]Count{}, false, Count{}, false
-	}
-}

@@ -11,7 +11,6 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/replica"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/server/listsync"
@@ -203,7 +202,7 @@ func (s *Server) forgetEdits(ctx context.Context, waiting []spareEdits) []spareE
 		waiting = append(waiting, spareEdits{upTo, time.Now()})
 	}
 	for len(waiting) > 0 && time.Since(waiting[0].at) > replica.BackupSkew {
-		e := &catalog.Entry{ForgetEdits: waiting[0].upTo, KeepRemovals: s.Node().Version() >= roster.ThirdVersion}
+		e := &catalog.Entry{ForgetEdits: waiting[0].upTo, KeepRemovals: true}
 		if _, err := s.Commit(ctx, e); err != nil {
 			break
 		}

@@ -19,9 +19,6 @@ import (
 
 // traceOnce measures the route to an address that a vantage point does not track, or with other packets than the path's. Nothing is stored.
 func (s *Server) traceOnce(ctx context.Context, path query.Path, shape *probe.Shape) (*api.GetRouteResponse, error) {
-	if shape != nil && s.Mixed() {
-		return nil, refused("a trace with other packets needs cluster version 3, which begins once every server is upgraded")
-	}
 	if !path.Dest.IP().IsGlobalUnicast() {
 		return nil, invalid("%s is not an address that routers forward to", path.Dest)
 	}

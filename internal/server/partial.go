@@ -25,7 +25,7 @@ func (s *Server) Among(own *watched.Own, region *border.Region) host.Paths {
 }
 
 // Mixed implements host.Host.
-func (s *Server) Mixed() bool { return s.replicas.node.Version() < roster.ThirdVersion }
+func (s *Server) Mixed() bool { return s.replicas.node.Version() < roster.FourthVersion }
 
 // Trails implements host.Host.
 func (s *Server) Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error) {

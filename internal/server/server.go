@@ -109,7 +109,7 @@ func Open(cfg Config) (*Server, error) {
 	}
 	s.succession = s.watchSuccession()
 	s.Service = query.New(s.replicas)
-	s.Sieve, s.HasOldPeers = s.SieveUnreachable, s.Mixed
+	s.Sieve = s.SieveUnreachable
 	s.Places = s.Desk
 	s.routes()
 	return s, nil

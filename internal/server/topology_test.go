@@ -6,11 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"connectrpc.com/connect"
-
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/cli/show"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/server"
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
@@ -105,10 +102,4 @@ func TestALossThatProbesSeeIsOneEventAtTheHiddenLink(t *testing.T) {
 	network.WestDown.Store(true)
 	must(c.Client.SetTopology(t.Context(), hiddenCore(true, "in-p")))
 	awaitEvents(t, c, "open in p: 200+0, igp false, behind 0")
-}
-
-func TestATopologyWaitsUntilEveryServerWouldKeepIt(t *testing.T) {
-	c := servertest.Start(t, 1, server.Config{LatestVersion: roster.SecondVersion})
-	_, err := c.Client.SetTopology(t.Context(), hiddenCore(false))
-	refusedWith(t, err, connect.CodeFailedPrecondition, "once every server is upgraded")
 }

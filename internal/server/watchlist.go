@@ -36,9 +36,6 @@ func (s *Server) SetWatchlist(ctx context.Context, req *api.SetWatchlistRequest)
 }
 
 func (s *Server) admitWatchlist(ctx context.Context, rows []watchlist.Row) (warnings []string, _ error) {
-	if s.Mixed() {
-		return nil, refused("a watchlist needs cluster version 3, which begins once every server is upgraded")
-	}
 	list, err := s.costWatchlist(ctx, rows)
 	if err != nil {
 		return nil, err

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/server"
 	"changewatch.dev/changewatch/internal/server/servertest"
 )
@@ -33,13 +32,6 @@ func TestAWatchlistFollowsLabelsAndOutlastsEachServer(t *testing.T) {
 			list, _ := c.Dial(c.Addresses[i]).ListWatchlist(ctx, &api.ListWatchlistRequest{})
 			return list.GetReservation().GetPaths() == uint64(2*(i+1)) && list.GetReservation().GetOverdue() == 0
 		})
-	}
-}
-
-func TestAWatchlistWaitsUntilEveryServerWouldKeepIt(t *testing.T) {
-	c := servertest.Start(t, 1, server.Config{LatestVersion: roster.SecondVersion})
-	if _, err := c.Client.SetWatchlist(t.Context(), acmeOften); err == nil || !strings.Contains(err.Error(), "once every server is upgraded") {
-		t.Errorf("got %v", err)
 	}
 }
 

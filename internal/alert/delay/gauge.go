@@ -40,9 +40,7 @@ func (d *Meter) Store(ctx context.Context, meters Meters) error {
 	state, _ := decodeQuality(old) // as it has just done
 	sheet := state.Advance(minute, meters.ReadMeters(ctx, func(shard int) *quality.Question { return state.Ask(shard, minute) }))
 	trim(d.Annotator().Territory, sheet, state.Degradations)
-	if state.KeepBaselines(sheet); d.Host.Mixed() {
-		state.AsOfSecondVersion(sheet)
-	}
+	state.KeepBaselines(sheet)
 	e := &catalog.Entry{Swap: &catalog.Swap{Key: QualityKey, Old: old}, Sheet: &catalog.Sheet{Minute: uint32(minute)}}
 	e.Swap.New, _ = codec.Marshal(state) // plain data always encodes
 	for _, page := range sheet.Split() {

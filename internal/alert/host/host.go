@@ -40,7 +40,7 @@ type Host interface {
 	ListEvents(context.Context, *api.ListEventsRequest) (*api.ListEventsResponse, error)
 	GetEvent(context.Context, *api.GetEventRequest) (*api.GetEventResponse, error)
 	Paths
-	// Among has only the paths that are chosen by their own lapses, and cross a region. Either may be nil. It must wait for an upgrade's end.
+	// Among has only the paths that are chosen by their own lapses, and cross a region. Either may be nil.
 	Among(*watched.Own, *border.Region) Paths
 	// ListCutShort lists only those of an event's paths that were traced as cut off. It must wait for an upgrade's end.
 	ListCutShort(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)

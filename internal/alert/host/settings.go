@@ -64,9 +64,6 @@ func (d *Client) ChangeAlerts(ctx context.Context, edit func(route.Time, *alert.
 		if err := edit(now, s); err != nil {
 			return nil, err
 		}
-		if len(s.Outbox) > 0 && d.Host.Mixed() {
-			s.KeepToReleased()
-		}
 		return s.Encode()
 	})
 }

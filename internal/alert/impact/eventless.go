@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/alert/host"
@@ -25,9 +23,7 @@ func (d *Assessor) withSpells(ctx context.Context, rounds []pastRound, req *api.
 		return rounds, nil
 	}
 	spells, err := d.Host.Spells(ctx, f, span.Since, span.Until)
-	if connect.CodeOf(err) == connect.CodeInvalidArgument && d.Host.Mixed() {
-		return nil, host.Refuse(connect.CodeUnavailable, "a server of the last release holds some of those paths: ask again once it is upgraded")
-	} else if err != nil || len(spells) == 0 {
+	if err != nil || len(spells) == 0 {
 		return rounds, err
 	}
 	told, err := d.toldBy(ctx, rounds, spells, now)

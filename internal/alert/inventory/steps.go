@@ -39,7 +39,7 @@ func (d *Book) steps(ctx context.Context, of any, hops []route.Addr) (map[route.
 
 // Unseen counts the times that paths pass between two of an inventory's routers by others that do not show.
 func (d *Book) Unseen(ctx context.Context, inv Table) (paths int, _ error) {
-	if len(inv.Bits) == 0 || d.Host.Mixed() {
+	if len(inv.Bits) == 0 {
 		return 0, nil
 	}
 	counts, err := d.steps(ctx, &inv.sorted[0], inv.sorted)

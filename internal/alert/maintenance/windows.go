@@ -185,7 +185,7 @@ func (d *Keeper) aftermath(ctx context.Context, w work, summon func([]*api.Path)
 	for _, paths := range waiting {
 		awaited += paths
 	}
-	if *w.presumed > 0 && !d.Host.Mixed() {
+	if *w.presumed > 0 {
 		out.Presumed = w.presumed
 	}
 	return out, awaited, err

@@ -123,17 +123,6 @@ func TestAWindowExcusesAnOutageWithNoEventUntilItEnds(t *testing.T) {
 	s.expect("opened")
 }
 
-func TestAnOutageThatTheLastReleaseMissedPagesOnceTheUpgradeIsOver(t *testing.T) {
-	s := newScene(t, cut)
-	s.mixed = true
-	s.vanish(60, 2)
-	s.run(time.Minute)
-	s.expect("")
-	s.mixed = false
-	s.run(time.Minute)
-	s.expect("opened")
-}
-
 func TestAnOutageThatTheLastReleaseToldOfDoesNotPageAgain(t *testing.T) {
 	s := secondHole(t, 2, cut)
 	for range 3 { // it drops what it does not know each time that it leads

@@ -45,7 +45,7 @@ type basis struct {
 
 func (s *sentry) step(ctx context.Context) error {
 	state, now, err := s.ReadAlerts(ctx)
-	if err != nil || s.Host.Mixed() || now.Sub(s.surveyed) < surveyEvery {
+	if err != nil || now.Sub(s.surveyed) < surveyEvery {
 		return err
 	}
 	if now.Sub(s.surveyed) > time.Minute { // another server has led meanwhile
@@ -121,7 +121,7 @@ func (s *sentry) judge(ctx context.Context, cfg alert.Config) (j *foreign.Judge,
 // Disputed returns a test for the prefixes that have a foreign route which an alert tells of, or is about to. It is nil if there can be none.
 func (d *Desk) Disputed(ctx context.Context) (func(netip.Prefix) bool, error) {
 	state, now, err := d.ReadAlerts(ctx)
-	if err != nil || d.Host.Mixed() || !d.mayBeForeign(ctx, state) {
+	if err != nil || !d.mayBeForeign(ctx, state) {
 		return nil, err
 	}
 	judge, _, err := (&sentry{Desk: d}).judge(ctx, d.config())

@@ -231,10 +231,6 @@ func TestARouteThatComesAndGoesWithinTheWaitIsNoNews(t *testing.T) {
 	b.found.Routes = nil
 	b.pass(time.Minute)
 	b.expect("")
-	b.mixed = true
-	b.announce("10.1.0.0/16", 5, 666)
-	b.pass(time.Minute)
-	b.expect("") // a server of the last release could not keep it
 }
 
 func TestOnlyAWholeFeedGivesTheAllClear(t *testing.T) {

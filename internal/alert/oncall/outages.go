@@ -76,7 +76,7 @@ func (r *ruling) cuts() (cuts outage.Cuts, err error) {
 		return nil, err
 	}
 	set, err := r.Host.CutOff(r.ctx, r.rule.Filter(), r.rule.Least(r.tracked)/sampleHits)
-	if err != nil && (connect.CodeOf(err) != connect.CodeInvalidArgument || !r.Host.Mixed()) { // events speak for the shards of older servers
+	if err != nil {
 		return nil, err
 	}
 	if err := r.readEvents(); err != nil {
@@ -142,7 +142,7 @@ func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
 		c.Ripe = r.cfg.Ripe(e, r.now.Std()) && p.Traced > wire.Time(e.GetClosedAt())
 	} else {
 		c.Quiet = r.quietAlone(c)
-		c.Ripe = r.now.Sub(p.From) >= r.cfg.Waits()+eventAwaited && (p.Event != 0 || !r.Host.Mixed()) // an older server could not keep its alert
+		c.Ripe = r.now.Sub(p.From) >= r.cfg.Waits()+eventAwaited
 	}
 	if c.Ripe && r.confirmed(c) {
 		c.Sure = float64(p.Paths)

@@ -35,16 +35,3 @@ func TestPathsThatARepairLeftCutOffDoNotPageAsMoved(t *testing.T) {
 		s.expect(want)
 	}
 }
-
-func TestANoticeOfAMixedClusterHasOnlyTheFieldsThatAllItsServersKnow(t *testing.T) {
-	s := newScene(t, cut)
-	s.mixed = true
-	s.refuse("ams", 10)
-	s.run(time.Minute)
-	s.mixed = false
-	s.run(time.Minute)
-	message, err := s.state().AsPosted(s.expect("opened")[0])
-	if err != nil || message.ProtoReflect().Descriptor().ParentFile().Messages().ByName("Impact").Fields().ByName("minutes_apart") != nil {
-		t.Errorf("it is sent with a field that 0.4.0 lacks: %v", err)
-	}
-}

@@ -144,9 +144,7 @@ func (r *ruling) withToll(e *api.Event, cuts outage.Cuts, found uint32) (outage.
 			}
 		}
 		seen := min(measured, less(t.now))
-		if r.Host.Mixed() { // the set lacks the shards of older servers
-			seen = max(seen, min(less(t.seen), less(t.now)))
-		} else if measured == 0 {
+		if measured == 0 {
 			break
 		}
 		more.Sure = float64(seen-min(seen, measured)) + float64(less(t.now)-seen)*share

@@ -60,9 +60,6 @@ func (s *Topologies) OfferTopology(ctx context.Context, source string, t igp.Top
 
 // take logs the topology before its time, so that none is taken for fresher than it is.
 func (s *Topologies) take(ctx context.Context, t igp.Topology, by igp.Witness, from inventory.Heard) (route.Time, error) {
-	if s.Host.Mixed() {
-		return 0, host.Refuse(connect.CodeFailedPrecondition, "a topology needs cluster version 3, which begins once every server is upgraded")
-	}
 	heard, now, err := s.Setting(ctx, inventory.HeardKey)
 	var last inventory.Heard
 	_ = codec.Unmarshal(heard, &last) // there may be none

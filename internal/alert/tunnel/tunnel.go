@@ -38,7 +38,7 @@ func (l look) due(e *event.Event, now route.Time, losses int) bool {
 
 // Step looks at the open incidents that are due.
 func (p *Placer) Step(ctx context.Context) error {
-	if p.Host.Mixed() || len(p.PeekPorts().Ports) == 0 && p.PeekIGP().Map == nil {
+	if len(p.PeekPorts().Ports) == 0 && p.PeekIGP().Map == nil {
 		return nil
 	}
 	g, err := p.ReadIGP(ctx)

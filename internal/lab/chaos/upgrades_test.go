@@ -71,7 +71,7 @@ func TestAnUpgradeThatSkipsAReleaseIsRefusedUntilEveryServerHasIt(t *testing.T) 
 			s.runFor(5 * time.Second)
 			first.life.node.Trust()
 			s.runFor(5 * time.Second)
-			if status := first.life.node.Status(); status.Ready || !strings.Contains(status.Advice, "Upgrade every server to 0.4.0 first") {
+			if status := first.life.node.Status(); status.Ready || !strings.Contains(status.Advice, "Upgrade every server to 0.5.0 first") {
 				t.Fatalf("its status is %+v", status)
 			}
 			if saved, _ := store.ReadServer(first.disk); saved != nil && saved.Version > roster.FirstVersion || s.result.Counts["old builds refused"] > 0 {

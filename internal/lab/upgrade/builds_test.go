@@ -16,7 +16,7 @@ import (
 )
 
 // lastRelease is the commit that today's program must be able to share a cluster with.
-const lastRelease = "9aff3125"
+const lastRelease = "dd7d47fd"
 
 const (
 	todaysSource  = "../../.."

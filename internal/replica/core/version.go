@@ -18,8 +18,8 @@ func CheckVersion(what string, version, latest int) error {
 	return nil
 }
 
-const tooEarlyAdvice = "runs a release, or is in a cluster, from before 0.4.0, so a rolling upgrade is refused. " +
-	"Upgrade every server to 0.4.0 first. Or stop them all, and then start the new release on all of them."
+const tooEarlyAdvice = "runs a release, or is in a cluster, from before 0.5.0, so a rolling upgrade is refused. " +
+	"Upgrade every server to 0.5.0 first. Or stop them all, and then start the new release on all of them."
 
 // follows returns a version that the sender's build is known to follow.
 func (p *Packet) follows() int {

@@ -71,11 +71,13 @@ const (
 	SecondVersion
 	// journal/third-version.md lists what begins at ThirdVersion.
 	ThirdVersion
+	// journal/fourth-version.md lists what begins at FourthVersion.
+	FourthVersion
 
 	// LatestVersion is the latest that this build can follow.
 	LatestVersion = iota
 	// OldestVersion is the earliest that it can work under. It applies the entries of earlier ones, and logs none.
-	OldestVersion = SecondVersion
+	OldestVersion = ThirdVersion
 )
 
 const leftKept = 64

@@ -58,14 +58,10 @@ func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 		return c, invalid("ask for the paths of an event, those of a change's zones, or those at a time, but not two of these; and a change's zones take no hop")
 	case req.GetExposedBy() != 0 && (accounted || c.At != 0 || c.CutOff || req.GetThrough() != ""):
 		return c, invalid("exposed paths are listed as they are now, and narrowed only by their ends")
-	case req.GetExposedBy() != 0 && a.HasOldPeers != nil && a.HasOldPeers():
-		return c, invalid("exposed paths are listed once every server is upgraded")
 	case !accounted && len(req.GetStates()) > 0:
 		return c, invalid("paths have states only in an event, or in the zones of a change")
 	case c.CutOff && (accounted || c.At != 0 || req.GetThrough() != ""):
 		return c, invalid("unreachable paths are listed for an event, or as they are now and with no hop")
-	case c.CutOff && a.HasOldPeers != nil && a.HasOldPeers():
-		return c, invalid("until every server is upgraded, unreachable paths are listed only for an event")
 	case len(req.GetOnly()) > largestPage:
 		return c, invalid("at most %d paths can be named, not %d", largestPage, len(req.GetOnly()))
 	}

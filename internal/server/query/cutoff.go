@@ -31,7 +31,7 @@ type cutQuestion struct {
 }
 
 // CutOff returns the paths that are cut off now by their own traces, or a sample of one in so many where they are not few.
-// Each server works that out from its own copies, so it is the same after a failover. Those of release 0.4.0 cannot be asked.
+// Each server works that out from its own copies, so it is the same after a failover.
 func (s *Service) CutOff(ctx context.Context, of *api.PathFilter, oneIn uint32) (set cutoff.Set, err error) {
 	a := s.begin(ctx)
 	f, err := a.parseFilter(of)

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -69,13 +67,6 @@ func TestATargetThatOnlyAHijackerAnsweredIsNoOutage(t *testing.T) {
 			t.Errorf("cut off %s: %+v", name, paths)
 		}
 	}
-}
-
-func TestAMixedClusterListsNoPathAsCutOffWithoutAnEvent(t *testing.T) {
-	s := query.New(newWorld(t).still())
-	s.HasOldPeers = func() bool { return true }
-	_, err := s.CountPaths(t.Context(), &api.ListPathsRequest{Unreachable: true})
-	want(t, "the answer", connect.CodeOf(err), connect.CodeInvalidArgument)
 }
 
 func TestAnImportThatWasOutOfDateIsNoOutage(t *testing.T) {

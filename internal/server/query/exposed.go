@@ -48,9 +48,9 @@ func (a *answer) exposuresIn(q search) ([]*api.Exposure, error) {
 	return a.exposures(q.filter, rounds...)
 }
 
-// exposures leaves out the rounds to which no path is exposed, and all while a server of release 0.4.0 might be asked.
+// exposures leaves out the rounds to which no path is exposed.
 func (a *answer) exposures(f filter, rounds ...*event.Event) (all []*api.Exposure, _ error) {
-	if len(rounds) == 0 || a.HasOldPeers != nil && a.HasOldPeers() {
+	if len(rounds) == 0 {
 		return nil, nil
 	}
 	q := &exposedQuestion{Filter: f}

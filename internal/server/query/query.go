@@ -73,8 +73,6 @@ type Service struct {
 	omitted []int
 	// Sieve, if set, may return a test of which of a round's paths are unreachable. Otherwise their new routes decide.
 	Sieve func(context.Context, *api.GetEventRequest) (func([]*api.Path) ([]bool, error), error)
-	// HasOldPeers, if set, reports whether servers of release 0.4.0 may be asked, which would take every path for cut off.
-	HasOldPeers func() bool
 	// cutShort is set for ListCutShort.
 	cutShort bool
 	// own and region are set by Narrowed.

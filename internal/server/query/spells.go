@@ -23,7 +23,7 @@ type spellsQuestion struct {
 }
 
 // Spells returns the confirmed times in which some paths were cut off during a span, or those of a sample of them.
-// One that has no end goes on. Servers of release 0.4.0 cannot be asked.
+// One that has no end goes on.
 func (s *Service) Spells(ctx context.Context, of *api.PathFilter, since, until route.Time) (all []cutoff.Path, err error) {
 	a := s.begin(ctx)
 	f, err := a.parseFilter(of)

@@ -17,7 +17,7 @@ type stepCount struct {
 	Paths int
 }
 
-// CountSteps returns how many paths come to some hops by each step. Servers of release 0.4.0 refuse it.
+// CountSteps returns how many paths come to some hops by each step.
 func (s *Service) CountSteps(ctx context.Context, hops []route.Addr) (map[route.Step]int, error) {
 	a := s.begin(ctx)
 	parts, err := stepsOp.askAll(a, a.shardsOf(""), &hops)

@@ -22,7 +22,7 @@ type Reserved struct {
 	Probes         float64
 }
 
-// Reserved returns that for each vantage point, were these rows the watchlist. Servers of release 0.4.0 cannot be asked.
+// Reserved returns that for each vantage point, were these rows the watchlist.
 func (s *Service) Reserved(ctx context.Context, rows []watchlist.Row) (all []Reserved, _ error) {
 	a := s.begin(ctx)
 	parts, err := reservedOp.askAll(a, a.shardsOf(""), &rows)

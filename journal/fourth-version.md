@@ -1,0 +1,18 @@
+# What begins at cluster version 4
+
+Release 0.5.0 (commit dd7d47fd) follows cluster versions up to 3. Whatever it would misread, or apply in another way, waits for `roster.FourthVersion`.
+[Checking that an upgrade rolls](guarding-upgrades.md) says why there is one version for a release, and how that is tested.
+
+| Where | The gate |
+|---|---|
+| Applying a shard's entry, or planning from a shard | `state.Follows(roster.FourthVersion)` |
+| A server that proposes, or asks a peer | `!Mixed()` |
+| Applying a catalog's entry | The catalog does not know the version. The server that proposes sets a new field only from version 4, and the new rule goes by that field |
+
+This build works under versions 3 and 4. The code that served only clusters with a server of 0.4.0 is gone, and such a mix is refused.
+The gates of [version 3](third-version.md) in `Apply` stay, since a log of that release may still be on a disk.
+
+## The list
+
+| What | Logged or stored as | Before version 4 |
+|---|---|---|
