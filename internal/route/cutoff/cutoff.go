@@ -38,6 +38,8 @@ type Spell struct {
 	Through, From, Traced, To route.Time
 	// Usual has as much of that route as shows whether another gets as far.
 	Usual route.Route
+	// Way is the whole usual route, and Short that of the last trace.
+	Way, Short route.Route
 	// Break is that of the last trace.
 	Break
 	// Faint says that it may only be a router that is short of replies, or an import that was out of date. It takes an event to tell.
@@ -65,11 +67,11 @@ func Spells(traces []Trace) (spells []Spell) {
 		case t.Imported:
 		default:
 			if open == nil {
-				spells = append(spells, Spell{Through: usual.At, From: t.At, Usual: End(usual.Route)})
+				spells = append(spells, Spell{Through: usual.At, From: t.At, Usual: End(usual.Route), Way: usual.Route.Clone()})
 				open, corrects = &spells[len(spells)-1], t.Correcting
 			}
 			open.Traced, open.Break, open.Faint = t.At, breakOf(usual.Route, t.Route), corrects || faint(usual.Route, t.Route)
-			if t.Event != 0 {
+			if open.Short = t.Route.Clone(); t.Event != 0 {
 				open.Event = t.Event
 			}
 		}
