@@ -16,3 +16,5 @@ The gates of [version 3](third-version.md) in `Apply` stay, since a log of that 
 
 | What | Logged or stored as | Before version 4 |
 |---|---|---|
+| Rules go by [the rounds that hold a path](bugs/restart-changes-which-rounds-hold-a-path.md) | Nothing | Two go by those that may |
+| An import [at a proof's time](bugs/import-at-proof-time-panics.md) is no move | Nothing | It is the new route, but nothing panics |

@@ -25,23 +25,28 @@ func (s *State) brokeBeyondGap(vp *VantagePoint, held *sample, r route.Route) []
 // leaves most first traces with a gap, and fills those in over time.
 func (v *VantagePoint) usuallyEnds(r route.Route) bool {
 	const mostRead = 4096 // a hop with more paths is no network's firewall
+	const mostCourses = 64
 	if v.Routes.Count(r.Last()) > mostRead {
 		return false
 	}
 	var buf [route.MaxHops + 1]route.Addr
 	endsAlike := func(o route.Route) bool { return o.Stop == r.Stop && o.Code == r.Code && o.Last() == r.Last() }
-	// One that has missed its refusal now and then counts as cut off too.
-	onlyMissed := func(d routeset.Dest) bool {
-		c := v.course(d)
-		return len(c) > 1 && endsAlike(c[0].route) && !slices.ContainsFunc(c, func(g leg) bool { return !g.route.Stop.Broken() || g.event != 0 })
-	}
 	for d := range routeset.Dests(roaring.AndNot(v.Routes.Through(r.Last()), v.EverCut())) {
 		if other, _ := v.Routes.Route(d, buf[:0]); endsAlike(other) {
 			return true
 		}
 	}
-	left := v.changeIndex.find(nil, r.Last())
-	return slices.ContainsFunc(left[:min(len(left), 64)], onlyMissed)
+	// One that has missed its refusal now and then counts as cut off too.
+	room := mostCourses
+	for _, c := range v.leaving(r.Last(), nil) {
+		if endsAlike(c[0].route) && !slices.ContainsFunc(c, func(g leg) bool { return !g.route.Stop.Broken() || g.event != 0 }) {
+			return true
+		}
+		if room--; room == 0 {
+			break
+		}
+	}
+	return false
 }
 
 // keepGap returns a trace without its refusal, if that has probably been beyond the path's gap all along, and would pass for an event's doing.

@@ -1,42 +1,77 @@
 package shard
 
 import (
+	"iter"
+	"math"
 	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-// changeIndex finds the paths that may have left a hop, or broken off after it, within coursesKept.
-// It only narrows a search of their courses, from which it is rebuilt after a restart.
+// changeIndex finds the paths whose courses may have left a hop, or broken off after it. It is not stored, and which others it has
+// depends on when the replica started. So it is read only through leaving, which goes by the courses.
 type changeIndex struct {
+	// old is set while a sweep enters every course in young again, which is how stale paths go.
 	young, old hopPaths
+	renewing   bool
 	since      route.Time
 }
 
-func (l *changeIndex) age(now route.Time) {
-	if now.Sub(l.since) > coursesKept {
-		*l = changeIndex{old: l.young, since: now}
+// beginSweep and endSweep enclose a visit to every course.
+func (l *changeIndex) beginSweep(now route.Time) {
+	if !l.renewing && now.Sub(l.since) > coursesKept {
+		*l = changeIndex{old: l.young, renewing: true, since: now}
 	}
 }
 
-func (l *changeIndex) note(d routeset.Dest, old, next route.Route) {
-	for hop := range leftHops(old, next) {
+func (l *changeIndex) endSweep() { l.old, l.renewing = hopPaths{}, false }
+
+func (l *changeIndex) note(d routeset.Dest, c course) {
+	for hop := range c.leftHops() {
 		l.young.add(hop, d)
 	}
-}
-
-// find appends a hop's paths, some perhaps twice.
-func (l *changeIndex) find(found []routeset.Dest, hop route.Addr) []routeset.Dest {
-	return l.old.find(l.young.find(found, hop), hop)
 }
 
 func (v *VantagePoint) indexChanges(now route.Time) {
 	v.changeIndex.since = now
 	for d := range routeset.Dests(&v.courses.paths) {
-		c := v.course(d)
+		v.changeIndex.note(d, v.course(d))
+	}
+}
+
+// leftHops visits the hops that a course's changes have left, or broken off after.
+func (c course) leftHops() iter.Seq[route.Addr] {
+	return func(yield func(route.Addr) bool) {
 		for i := 1; i < len(c); i++ {
-			v.changeIndex.note(d, c[i-1].route, c[i].route)
+			for hop := range leftHops(c[i-1].route, c[i].route) {
+				if c[i].how.differs() && !yield(hop) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (c course) hasLeft(hop route.Addr) bool {
+	for left := range c.leftHops() {
+		if left == hop {
+			return true
+		}
+	}
+	return false
+}
+
+// leaving visits, in order, the paths that have a hop among their courses' leftHops. skip may be nil, and saves reading a course.
+func (v *VantagePoint) leaving(hop route.Addr, skip func(routeset.Dest) bool) iter.Seq2[routeset.Dest, course] {
+	return func(yield func(routeset.Dest, course) bool) {
+		for d := range findPaths(hop, &v.changeIndex.young, &v.changeIndex.old) {
+			if !v.courses.has(d) || skip != nil && skip(d) {
+				continue
+			}
+			if c := v.course(d); c.hasLeft(hop) && !yield(d, c) {
+				return
+			}
 		}
 	}
 }
@@ -79,12 +114,29 @@ func (s *hopPaths) merge() {
 	s.recent = s.recent[:0]
 }
 
-func (s *hopPaths) find(found []routeset.Dest, hop route.Addr) []routeset.Dest {
-	hash := hashOf(hop)
-	for _, pairs := range [...][]uint64{s.sorted, s.recent} {
-		for i, _ := slices.BinarySearch(pairs, hash<<32); i < len(pairs) && pairs[i]>>32 == hash; i++ {
-			found = append(found, routeset.Dest(pairs[i]))
+// findPaths visits, in order and once each, the paths that either set has under a hop's hash.
+func findPaths(hop route.Addr, a, b *hopPaths) iter.Seq[routeset.Dest] {
+	return func(yield func(routeset.Dest) bool) {
+		hash, lists := hashOf(hop), [...][]uint64{a.sorted, a.recent, b.sorted, b.recent}
+		for i, pairs := range lists {
+			first, _ := slices.BinarySearch(pairs, hash<<32)
+			lists[i] = pairs[first:]
+		}
+		for {
+			least := uint64(math.MaxUint64)
+			for _, pairs := range lists {
+				if len(pairs) > 0 {
+					least = min(least, pairs[0])
+				}
+			}
+			if least == math.MaxUint64 || least>>32 != hash || !yield(routeset.Dest(least)) {
+				return
+			}
+			for i, pairs := range lists {
+				if len(pairs) > 0 && pairs[0] == least {
+					lists[i] = pairs[1:]
+				}
+			}
 		}
 	}
-	return found
 }

@@ -20,7 +20,7 @@ func TestHopPathsAgreeWithAMap(t *testing.T) {
 		}
 		want[hop][d] = true
 		hop[15] = byte(i % 101)
-		if found, all := got.find(nil, hop), slices.Sorted(maps.Keys(want[hop])); !slices.Equal(slices.Sorted(slices.Values(found)), all) {
+		if found, all := slices.Collect(findPaths(hop, &got, &got)), slices.Sorted(maps.Keys(want[hop])); !slices.Equal(found, all) {
 			t.Fatalf("after %d pairs, %v has %v, not %v", i+1, hop, found, all)
 		}
 	}

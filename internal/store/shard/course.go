@@ -142,16 +142,17 @@ func (a *applier) extendCourse(vp *VantagePoint, d routeset.Dest, t storedTrace)
 	switch {
 	case t.imported && !alike(t.held.Route, t.adopted.Route) && (a.now.Sub(t.At) < coursesKept || vp.courses.has(d) || vp.inOpenEvent(d)):
 		next = leg{began: t.At, how: imported}
-		vp.changeIndex.note(d, t.held.Route, t.adopted.Route)
 	case t.imported && (vp.courses.has(d) || vp.inOpenEvent(d)):
 		next = leg{began: t.At, how: replaced}
 	case !t.imported && len(t.moved) == 0 && vp.inOpenEvent(d):
 		next = leg{began: t.At, how: refined}
 	case len(t.moved) == 0:
+		if vp.courses.has(d) { // its last leg has another route now
+			vp.changeIndex.note(d, vp.course(d))
+		}
 		return
-	default:
-		vp.changeIndex.note(d, t.held.Route, t.adopted.Route)
 	}
+	vp.changeIndex.note(d, course{{route: t.held.Route}, {route: t.adopted.Route, how: next.how}})
 	next.carried = suspicion{}.on(t.adopted.Route).ttls &^ agreeing(t.adopted.Route, t.Trace)
 	a.addLeg(vp, d, t.held, next)
 }
@@ -203,6 +204,9 @@ func (a *applier) tidy() {
 	cur, room := &a.sweep, sweptAtOnce
 	for ; a.now >= cur.Due && cur.VP < len(a.vps); cur.VP, cur.Dest = cur.VP+1, 0 {
 		vp := a.vps[cur.VP]
+		if cur.Dest == 0 {
+			vp.changeIndex.beginSweep(a.now)
+		}
 		for next := vp.courses.paths.NextValue(uint32(cur.Dest)); next >= 0; next = vp.courses.paths.NextValue(uint32(next + 1)) {
 			if cur.Dest, room = routeset.Dest(next), room-1; room < 0 {
 				return
@@ -213,11 +217,14 @@ func (a *applier) tidy() {
 					vp.setCourse(d, rest)
 				}
 			}
+			if vp.changeIndex.renewing {
+				vp.changeIndex.note(cur.Dest, vp.course(cur.Dest))
+			}
 		}
+		vp.changeIndex.endSweep()
 	}
 	if a.now >= cur.Due {
 		for _, vp := range a.vps {
-			vp.changeIndex.age(a.now)
 			vp.foldBatches(a.now)
 			vp.homecomings.forget(a.now)
 		}

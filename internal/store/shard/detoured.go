@@ -82,10 +82,10 @@ type ImportedMove struct {
 	At   route.Time
 }
 
-// ImportedOff returns those since a time that were off a route through a hop, each path's oldest first. One may come twice.
+// ImportedOff returns those since a time that were off a route through a hop, each path's oldest first.
 func (v *VantagePoint) ImportedOff(hop route.Addr, since route.Time) (moves []ImportedMove) {
-	for _, d := range v.changeIndex.find(nil, hop) {
-		c, first := v.course(d), len(moves)
+	for d, c := range v.leaving(hop, nil) {
+		first := len(moves)
 		for i := len(c) - 1; i > 0 && c[i].how != changed && c[i].began >= since; i-- {
 			if c[i].how == imported && c[i-1].route.Crosses(hop) {
 				moves = slices.Insert(moves, first, ImportedMove{d, c[i-1].route, c[i].began})

@@ -34,6 +34,8 @@ type fixture struct {
 	t    failer
 	rows *MemRows
 	seq  uint64
+	// rules is the cluster version of its entries, if not the latest.
+	rules int
 }
 
 func newFixture(t failer) *fixture {
@@ -55,7 +57,7 @@ func (f *fixture) want(got any, want string) {
 }
 
 func (f *fixture) apply(e Entry) Outcome {
-	e.Version = cmp.Or(e.Version, roster.LatestVersion)
+	e.Version = cmp.Or(e.Version, f.rules, roster.LatestVersion)
 	data, err := codec.Marshal(e)
 	f.ok(err)
 	out, err := f.Apply(data, f.rows)

@@ -157,7 +157,7 @@ func (l *EventLedger) awaitFreezing() {
 		acc.freezing = cmp.Or(acc.freezing, &freezing{})
 		for _, o := range l.pinned {
 			if theirs := o.account(acc.vp); theirs != nil {
-				acc.freezing.pinned.add(o, theirs, theirs.In())
+				acc.freezing.pinned.add(o, 0, theirs.In())
 			}
 		}
 		i, _ := slices.BinarySearchFunc(acc.vp.closing, l, func(c closingAccount, l *EventLedger) int { return byClosing(c.ledger, l) })

@@ -8,11 +8,14 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
 // holdings finds the rounds that may hold a path of one vantage point. That may be in a thousand rounds, nearly all with
 // one or two of its paths, and looking into each would be most of the cost of storing a trace or reading a route.
+// It is not stored, and which other rounds it gives depends on when the replica started. So it is read through roundsOf.
 type holdings struct {
 	// narrow lists, by path, each one that was ever put in a small account. wide has the other rounds.
 	narrow []holding
@@ -27,10 +30,11 @@ type holding struct {
 // widestNarrow is the most paths that are listed of one account.
 const widestNarrow = 256
 
-func (h *holdings) add(l *EventLedger, acc *account, paths *roaring.Bitmap) {
+// add is told how many paths the account had without these.
+func (h *holdings) add(l *EventLedger, had int, paths *roaring.Bitmap) {
 	switch {
 	case slices.Contains(h.wide, l):
-	case acc.Counts().Total()+int(paths.GetCardinality()) > widestNarrow:
+	case had+int(paths.GetCardinality()) > widestNarrow:
 		h.remove(l)
 		h.wide = append(h.wide, l)
 	default:
@@ -85,19 +89,30 @@ func (h *holdings) ofAny(paths *roaring.Bitmap) []*EventLedger {
 
 // enter notes that paths have come into an open ledger's account here, which may be a new one.
 func (v *VantagePoint) enter(l *EventLedger, paths *roaring.Bitmap) {
+	if l.unseen {
+		return
+	}
 	if i, ok := findLedger(v.ledgers, l.ID); !ok {
 		v.ledgers = slices.Insert(v.ledgers, i, l)
 	}
-	v.holdings.add(l, l.enrol(v), paths)
+	v.holdings.add(l, l.enrol(v).Counts().Total(), paths)
 }
 
 // leave notes that a round has closed. It stays in the holdings for as long as it is in memory.
 func (v *VantagePoint) leave(l *EventLedger) { v.ledgers = withoutLedger(v.ledgers, l) }
 
-// ledgersOf visits, by ID, the open ledgers that may hold a path.
+// roundsOf appends, in no particular order, those of the rounds in memory that hold a path which pass a test.
+// Before the fourth cluster version some rules went by whatever the holdings gave.
+func (v *VantagePoint) roundsOf(found []*EventLedger, d routeset.Dest, wanted func(*EventLedger) bool) []*EventLedger {
+	return v.holdings.of(found, d, func(l *EventLedger) bool {
+		return wanted(l) && (l.Account(v).State(d) != ledger.None || !l.Closed && l.account(v).held(d) || !l.shard.Follows(roster.FourthVersion))
+	})
+}
+
+// ledgersOf visits, by ID, the open ones of those.
 func (v *VantagePoint) ledgersOf(d routeset.Dest) iter.Seq[*EventLedger] {
 	return func(yield func(*EventLedger) bool) {
-		open := v.holdings.of(make([]*EventLedger, 0, 16), d, func(l *EventLedger) bool { return !l.Closed })
+		open := v.roundsOf(make([]*EventLedger, 0, 16), d, func(l *EventLedger) bool { return !l.Closed })
 		slices.SortFunc(open, func(a, b *EventLedger) int { return cmp.Compare(a.ID, b.ID) })
 		for _, l := range open {
 			if !yield(l) {

@@ -24,7 +24,7 @@ func (s *State) Homes(l *EventLedger, vp *VantagePoint, d routeset.Dest) (homes 
 	if l == nil || l.sites.empty() {
 		return nil
 	}
-	hosts := vp.holdings.of(nil, d, func(o *EventLedger) bool {
+	hosts := vp.roundsOf(nil, d, func(o *EventLedger) bool {
 		return o.ClosedAs == event.Undone && l.follows(o) && o.Account(vp).State(d).Reported()
 	})
 	slices.SortFunc(hosts, byBeginning)
@@ -63,7 +63,7 @@ func (v *VantagePoint) markRejoined(e ending, c course) (marked bool) {
 		switch {
 		case host.overlaid && host.closed > l.began && alike(host.route, c[i].route):
 			c.markUndone(i, host.event, host.closed)
-		case l.sites.leftBy(host.route, c[i].route) && (alike(c[e.next].route, c[i].route) || len(v.holdings.of(nil, e.dest, mended)) > 0):
+		case l.sites.leftBy(host.route, c[i].route) && (alike(c[e.next].route, c[i].route) || len(v.roundsOf(nil, e.dest, mended)) > 0):
 			c.markUndone(i, l.ID, l.ClosedAt)
 		default:
 			continue

@@ -293,7 +293,10 @@ func (s *State) loadLedger(l *EventLedger, latest bool, in *blob.Reader) error {
 		return nil
 	}
 	for _, acc := range l.accounts {
-		if acc.vp.holdings.add(l, acc, acc.all()); !l.Closed {
+		if l.Closed {
+			acc.vp.holdings.add(l, 0, acc.In())
+		} else {
+			acc.vp.holdings.add(l, 0, acc.all())
 			acc.vp.ledgers = withLedger(acc.vp.ledgers, l)
 		}
 	}

@@ -230,9 +230,7 @@ func (s *State) move(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap, to
 		return
 	}
 	acc := l.enrol(vp)
-	if !l.unseen {
-		vp.enter(l, paths)
-	}
+	vp.enter(l, paths)
 	before := acc.Counts()
 	acc.Move(paths, to, s.version, s.now)
 	acc.unsuspected.AndNot(paths)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/detour"
 	"changewatch.dev/changewatch/internal/store/blob"
@@ -158,7 +159,7 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 			found = j
 		case g.undone && g.event != l.ID && found > old && c[found].at >= l.began:
 			return found // a later event took it on from this round's detour
-		case g.undone && unmoved, g.began == p.seen.At, g.how == changed && g.fate == Undo && g.closed == 0 && unmoved && p.shows(g, c[old].route):
+		case g.undone && unmoved, l.provedBy(g, p), g.how == changed && g.fate == Undo && g.closed == 0 && unmoved && p.shows(g, c[old].route):
 			found = j
 		case l.importsMove(c, j):
 			found = j
@@ -183,6 +184,11 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 func (l *EventLedger) unveils(c course, old, cut, j int) bool {
 	return c[cut].route.Stop.Broken() && alike(c[old].route, c[cut+1].route) && !alike(c[old].route, c[j].route) && l.sites.leftBy(c[old].route, c[j].route) &&
 		!slices.ContainsFunc(c[cut+2:j], func(g leg) bool { return g.how != refined })
+}
+
+// provedBy reports whether a leg came of the proof's own trace. An import may bear the same time.
+func (l *EventLedger) provedBy(g *leg, p proof) bool {
+	return g.began == p.seen.At && (g.how == changed || !l.shard.Follows(roster.FourthVersion))
 }
 
 // shows reports whether a leg is where the proof's check found the path. Triage may have taken it for a return from some other event.
@@ -229,8 +235,9 @@ func (l *EventLedger) findProof(vp *VantagePoint, d routeset.Dest, c course) (pr
 			return proof{before: g.at, seen: x}, true
 		}
 	}
-	if next > old && !c[next].stale() {
-		first := old + 1 + slices.IndexFunc(c[old+1:next+1], func(g leg) bool { return g.how.differs() })
+	// If no leg after old differs, there is no move. Before the fourth cluster version the one onto old, if any, passed for it.
+	first := old + 1 + slices.IndexFunc(c[old+1:next+1], func(g leg) bool { return g.how.differs() })
+	if next > old && !c[next].stale() && (first > old || first > 0 && !l.shard.Follows(roster.FourthVersion)) {
 		if c[first].undone {
 			return proof{before: c[old].at, seen: Doubt{At: c[next].at}}, true
 		}

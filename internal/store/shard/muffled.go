@@ -46,11 +46,11 @@ func (v *VantagePoint) Unmuffled(change *Change) route.Route {
 func (v *VantagePoint) MuffledAt(hop route.Addr) iter.Seq2[routeset.Dest, route.Route] {
 	return func(yield func(routeset.Dest, route.Route) bool) {
 		var buf [route.MaxHops + 1]route.Addr
-		for _, d := range v.changeIndex.find(nil, hop) {
-			if r, _ := v.Routes.Route(d, buf[:0]); silences(r) == 0 || r.Crosses(hop) {
-				continue
-			}
-			c := v.course(d)
+		heard := func(d routeset.Dest) bool {
+			r, _ := v.Routes.Route(d, buf[:0])
+			return silences(r) == 0 || r.Crosses(hop)
+		}
+		for d, c := range v.leaving(hop, heard) {
 			if r := c.unmuffled(len(c) - 1); r.Crosses(hop) && !yield(d, r) {
 				return
 			}

@@ -143,11 +143,15 @@ func (l *EventLedger) reportsDest(d routeset.Dest) bool {
 
 // leavers returns the paths that were traced leaving the round's sites after a time.
 func (l *EventLedger) leavers(vp *VantagePoint, after route.Time) *roaring.Bitmap {
-	var found []routeset.Dest
+	found := roaring.New()
 	for _, hop := range slices.Concat(l.sites.left, l.sites.holes) {
-		found = vp.changeIndex.find(found, hop)
+		for d, c := range vp.leaving(hop, func(d routeset.Dest) bool { return found.Contains(uint32(d)) }) {
+			if l.firstChange(c, after) != 0 {
+				found.Add(uint32(d))
+			}
+		}
 	}
-	return routeset.Bitmap(slices.DeleteFunc(found, func(d routeset.Dest) bool { return l.firstChange(vp.course(d), after) == 0 }))
+	return found
 }
 
 // onset is the time of the first probe that can have shown a move of the event, in any round of a flap.

@@ -28,11 +28,8 @@ func (s *State) ThroughAt(vp *VantagePoint, t route.Time, hops ...route.Addr) (*
 // The caller owns the result.
 func (v *VantagePoint) CrossedSince(began route.Time, hop route.Addr) *roaring.Bitmap {
 	paths := v.Routes.Through(hop)
-	for _, d := range v.changeIndex.find(nil, hop) {
-		if paths.Contains(uint32(d)) {
-			continue
-		}
-		if c := v.course(d); slices.ContainsFunc(c[v.firstPossible(d, c, began):], func(g leg) bool { return g.route.Crosses(hop) }) {
+	for d, c := range v.leaving(hop, func(d routeset.Dest) bool { return paths.Contains(uint32(d)) }) {
+		if slices.ContainsFunc(c[v.firstPossible(d, c, began):], func(g leg) bool { return g.route.Crosses(hop) }) {
 			paths.Add(uint32(d))
 		}
 	}

@@ -13,6 +13,10 @@ import (
 // and bears on no other round. It is in no vantage point's holdings, and has no routes to freeze.
 
 func (a *applier) updateUnseen(l *EventLedger, u *EventUpdate) {
+	for i := 0; !l.unseen && i < len(l.accounts); i++ { // it may have been given strays as it opened
+		l.accounts[i].vp.leave(l)
+		l.accounts[i].vp.holdings.remove(l)
+	}
 	l.unseen, l.background = true, true
 	for _, m := range u.Moves {
 		if vp := a.VP(m.VP); vp != nil && m.Paths != nil && (m.To == ledger.InferredChanged || m.To == ledger.Superseded) {
