@@ -17,6 +17,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/server/auth"
+	"changewatch.dev/changewatch/internal/server/clock"
 	"changewatch.dev/changewatch/internal/server/feed"
 	"changewatch.dev/changewatch/internal/server/lead"
 	"changewatch.dev/changewatch/internal/server/link"
@@ -67,7 +68,9 @@ type Config struct {
 	Dial link.DialFunc
 	// WallClock is this server's opinion of the time, which counts only when others share it.
 	WallClock func() time.Time
-	Log       *slog.Logger
+	// Uptime is nil but in the lab, where time may be virtual.
+	Uptime func() time.Duration
+	Log    *slog.Logger
 
 	// LatestVersion is zero but in tests, where it stands for another release's replica.LatestVersion.
 	LatestVersion int
@@ -93,6 +96,9 @@ func (c Config) withDefaults() (Config, error) {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.WallClock == nil {
 		c.WallClock = time.Now
+	}
+	if c.Uptime == nil {
+		c.Uptime = clock.Uptime
 	}
 	if c.Dial == nil {
 		c.Dial = (&net.Dialer{}).DialContext

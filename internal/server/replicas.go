@@ -39,7 +39,8 @@ type replicas struct {
 	peers   *link.Net
 	streams *http.Client
 	started time.Time
-	uptime  time.Duration // of the machine, at that time
+	uptime  func() time.Duration
+	upSince time.Duration // of the machine, at that time
 	clock   *clock.Clock
 	catalog *catalogReplica
 	// shards may have more than the cluster, if this server's settings do. Those stay idle.
@@ -95,7 +96,7 @@ type term struct {
 func (t *term) live() bool { return t != nil && t.ctx.Err() == nil }
 
 func openReplicas(cfg Config, peers *link.Net, locked func(waited, held time.Duration), opened func(*shardReplica)) (*replicas, error) {
-	r := &replicas{peers: peers, streams: streamClient(cfg), started: time.Now(), uptime: clock.Uptime(), opened: opened}
+	r := &replicas{peers: peers, streams: streamClient(cfg), started: time.Now(), uptime: cfg.Uptime, upSince: cfg.Uptime(), opened: opened}
 	r.began = route.TimeOf(cfg.WallClock())
 	r.clock = clock.New(r.mono, cfg.WallClock, cfg.Log)
 	r.clock.DoubtLone()
@@ -247,7 +248,7 @@ func (m *member) fresh(ctx context.Context) (route.Time, error) {
 	}
 }
 
-func (r *replicas) mono() lease.Mono { return clock.Uptime() - r.uptime }
+func (r *replicas) mono() lease.Mono { return r.uptime() - r.upSince }
 
 func (r *replicas) witness(t route.Time) { r.clock.Witness(t) }
 

@@ -174,9 +174,17 @@ func (a *answer) confirmCatalog() (wait func() error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.confirming == nil {
-		wait := sync.OnceValue(a.freshCatalog)
-		a.confirming = wait
-		go func() { _ = wait() }() // whoever waits gets the error
+		// Waiting at a lock, as in sync.Once, would stop the lab's virtual time.
+		var err error
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			err = a.freshCatalog()
+		}()
+		a.confirming = func() error {
+			<-done
+			return err
+		}
 	}
 	return a.confirming
 }

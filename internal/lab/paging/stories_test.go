@@ -1,0 +1,63 @@
+package paging
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 1, "the seed of the first drawn story")
+	stories   = flag.Uint64("stories", 0, "how many stories to draw")
+	logs      = flag.Bool("logs", false, "show the servers' and probers' logs")
+)
+
+func playAndJudge(t *testing.T, s *Story) []Finding {
+	pager, log := NewPager(), slog.New(slog.DiscardHandler)
+	defer pager.Close()
+	if *logs {
+		log = slog.New(slog.NewTextHandler(t.Output(), nil))
+	}
+	var record *Record
+	var err error
+	synctest.Test(t, func(t *testing.T) { record, err = Play(t.Context(), s, pager, t.TempDir(), log) })
+	t.Log(s)
+	if err != nil {
+		t.Fatal("not played: ", err)
+	}
+	t.Log(record)
+	found := Judge(s, record)
+	for _, f := range found {
+		t.Errorf("%s: %s", f.Wrong, f.Why)
+	}
+	return found
+}
+
+func TestDrawnStories(t *testing.T) {
+	if *stories == 0 {
+		t.Skip("it plays as many as -stories says")
+	}
+	var mu sync.Mutex
+	var all [][]Finding
+	t.Cleanup(func() {
+		for _, w := range Wrongs {
+			with := slices.DeleteFunc(slices.Clone(all), func(found []Finding) bool {
+				return !slices.ContainsFunc(found, func(f Finding) bool { return f.Wrong == w })
+			})
+			t.Logf("%d of %d stories: %s", len(with), len(all), w)
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+*stories; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			found := playAndJudge(t, Draw(seed))
+			mu.Lock()
+			defer mu.Unlock()
+			all = append(all, found)
+		})
+	}
+}
