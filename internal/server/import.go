@@ -15,7 +15,6 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/admit"
 	"changewatch.dev/changewatch/internal/server/wire"
-	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -30,10 +29,6 @@ const (
 func (s *Server) Import(ctx context.Context, req *api.ImportRequest) (*api.ImportResponse, error) {
 	entries, err := s.importEntries(ctx, req)
 	if err != nil {
-		return nil, err
-	}
-	// A removal that this caller gave up on may still be on its way. If it lands at all, it does so before this entry.
-	if _, err := s.Commit(ctx, &catalog.Entry{}); err != nil {
 		return nil, err
 	}
 	// A lone server that has just started would take a fresh trace for one from the future.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"changewatch.dev/changewatch/api"
@@ -20,12 +21,16 @@ import (
 )
 
 // leadingAlone returns a running server that leads the catalog and one shard.
-func leadingAlone(t *testing.T) *Server {
+func leadingAlone(t *testing.T, changes ...func(*Config)) *Server {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, err := Open(Config{Dir: t.TempDir(), Listener: listener, Shards: 1})
+	cfg := Config{Dir: t.TempDir(), Listener: listener, Shards: 1}
+	for _, change := range changes {
+		change(&cfg)
+	}
+	s, err := Open(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -92,7 +97,10 @@ func TestAnImportComesAfterARemovalThatIsStillOnItsWay(t *testing.T) {
 	})
 	untilConfirmed(func(ctx context.Context) error {
 		trace := &api.Route{Hops: []string{"192.0.2.1"}, MeasuredAt: timestamppb.New(time.Now().Add(-time.Hour))}
-		_, err := s.Import(ctx, &api.ImportRequest{Records: []*api.Record{{VantagePoint: vp, Destination: dest, Route: trace}}})
+		_, err := s.fencing()(func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+			_, err := s.Import(ctx, req.Any().(*api.ImportRequest))
+			return nil, err
+		})(ctx, connect.NewRequest(&api.ImportRequest{Records: []*api.Record{{VantagePoint: vp, Destination: dest, Route: trace}}}))
 		return err
 	})
 	leave()

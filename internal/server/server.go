@@ -152,11 +152,11 @@ func (s *Server) routes() {
 	s.peers.Calling = s.metrics.CalledPeer
 	s.gate = gate.New(s.cfg.key, s, s.replicas, s.cfg.Log)
 	json := connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), s.gate.Interceptor(), strict{}, s.door, retryable{}, marks{s.replicas}, room.Interceptor{}, s.namingHolders(), fit.Interceptor{}, s.Interceptor())
+	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), s.gate.Interceptor(), strict{}, s.door, retryable{}, marks{s.replicas}, room.Interceptor{}, s.fencing(), s.namingHolders(), fit.Interceptor{}, s.Interceptor())
 	path, public := api.NewChangewatchHandler(s, interceptors,
 		json, s.limits.Option(), connect.WithCompressMinBytes(4<<10))
 	s.mux.Handle(path, s.limits.Guard(room.New().Wrap(public)))
-	s.gate.Mount(s.mux, json, connect.WithInterceptors(strict{}))
+	s.gate.Mount(s.mux, json, connect.WithInterceptors(strict{}, s.fencing()))
 	s.mux.Handle("GET "+gate.MetricsPath, s.metrics.Handler())
 	s.mux.HandleFunc("GET "+gate.ProfilesPath, pprof.Index)
 	s.mux.HandleFunc("GET "+gate.ProfilesPath+"profile", pprof.Profile)

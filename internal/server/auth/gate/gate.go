@@ -40,6 +40,8 @@ type Host interface {
 	LastHeard(context.Context, route.VP) (route.Time, error)
 	// Commit may fail although the entry was applied.
 	Commit(context.Context, *catalog.Entry) (*catalog.Outcome, error)
+	// Fence returns once each earlier write has been applied, or never will be.
+	Fence(context.Context) error
 }
 
 // Local is what the server knows without asking the others.

@@ -64,6 +64,9 @@ func (g *Gate) join(ctx context.Context, req *enrol.Request) (*enrol.Reply, erro
 	if !ok {
 		return nil, invalid("a prober's key must be an ECDSA key in PKIX form")
 	}
+	if err := g.host.Fence(ctx); err != nil { // as every other write does, in the server's interceptor
+		return nil, err
+	}
 	name := callerOf(ctx).token.Name
 	token, err := peek[tokenRecord](g, g.tokenKeys+name)
 	if err != nil {

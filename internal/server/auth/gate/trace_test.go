@@ -47,6 +47,8 @@ func (s *tracer) Commit(_ context.Context, e *catalog.Entry) (out *catalog.Outco
 	return out, nil
 }
 
+func (s *tracer) Fence(context.Context) error { return nil }
+
 func (s *tracer) Trace(context.Context, *api.TraceRequest) (*api.GetRouteResponse, error) {
 	s.meanwhile()
 	return &api.GetRouteResponse{}, nil
