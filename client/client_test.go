@@ -26,6 +26,7 @@ import (
 type fake struct {
 	api.UnimplementedChangewatchHandler
 	name       string
+	release    string // an earlier one that it is like
 	delay      time.Duration
 	refuse     bool
 	unready    bool
@@ -59,7 +60,10 @@ func (f *fake) GetRoute(context.Context, *api.GetRouteRequest) (*api.GetRouteRes
 	return &api.GetRouteResponse{VantagePoint: f.name}, nil
 }
 
-func (f *fake) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+func (f *fake) GetStatus(_ context.Context, req *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	if len(req.ProtoReflect().GetUnknown()) > 0 && f.release != "0.3.0" {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("unknown field"))
+	}
 	return &api.GetStatusResponse{Server: f.name, Ready: !f.unready}, nil
 }
 
@@ -110,7 +114,9 @@ func cluster(t *testing.T, fakes ...*fake) *client.Client {
 			}
 		})
 		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			f.requests.Add(1)
+			if f.requests.Add(1); f.release == "" {
+				w.Header().Set(link.StrictHeader, "1")
+			}
 			// Two timers that are already due crash the race detector if they run at once in a bubble.
 			if wait := max(f.delay, f.deadFor-time.Since(began)); wait > 0 {
 				select {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"changewatch.dev/changewatch/internal/server/link"
@@ -19,6 +20,9 @@ const (
 
 // standing is what the client makes of one server.
 type standing struct {
+	// strict is set once it is known to refuse what it does not understand.
+	strict atomic.Bool
+
 	mu       sync.Mutex
 	answered time.Time
 	// checksLeft is above zero while the server is shunned. Each must be answered within bar.

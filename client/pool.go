@@ -78,6 +78,9 @@ func (p *pool) Do(req *http.Request) (*http.Response, error) {
 		if found, ok := req.Context().Value(foundKey{}).(*atomic.Bool); ok {
 			found.Store(picked.settles())
 		}
+		if errors.Is(picked.err, errTooOld) {
+			return nil, picked.err
+		}
 		return p.send(req.Context(), req, body, picked.server)
 	}
 	for busy := (backoff{}); ; {
@@ -185,7 +188,9 @@ func (p *pool) write(req *http.Request, body []byte) attempt {
 			return a
 		}
 		if a.settles() {
-			a = p.fetchWhileAlive(ctx, req, body, a.server)
+			if a = p.fetchWhileAlive(ctx, req, body, a.server); !a.settles() && !a.busy() {
+				p.standings[a.server].shun(0) // it may be a read-only copy, which has a quorum all the same
+			}
 		}
 		// An import that gave way to probing may have taken all that time before a leader was lost.
 		if a.settles() || a.busy() || ctx.Err() != nil || !first && time.Since(start) > 2*MaxAge {
@@ -219,7 +224,16 @@ func (p *pool) fetchWhileAlive(ctx context.Context, req *http.Request, body []by
 	return a
 }
 
+// fetch gives no answer of a server that has not been vetted. Every write and stream waits for one, to its check of the quorum.
 func (p *pool) fetch(ctx context.Context, req *http.Request, body []byte, server int) attempt {
+	a := p.fetchUnvetted(ctx, req, body, server)
+	if a.err != nil {
+		return a
+	}
+	return p.vet(ctx, req.Header, a)
+}
+
+func (p *pool) fetchUnvetted(ctx context.Context, req *http.Request, body []byte, server int) attempt {
 	res, err := p.send(ctx, req, body, server)
 	if err != nil {
 		return attempt{server: server, err: err}

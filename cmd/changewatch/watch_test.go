@@ -15,6 +15,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/client"
+	"changewatch.dev/changewatch/internal/server/link"
 )
 
 func TestWatchPrintsAClosedEventAgainOnlyIfItsCountChanged(t *testing.T) {
@@ -66,7 +67,10 @@ func clientOf(t *testing.T, mock api.ChangewatchHandler) *client.Client {
 		mux.Handle(api.NewAccessHandler(access))
 	}
 	mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) {})
-	server := httptest.NewUnstartedServer(mux)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(link.StrictHeader, "1")
+		mux.ServeHTTP(w, r)
+	}))
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(true)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)

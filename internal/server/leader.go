@@ -70,6 +70,9 @@ func (s *Server) sync(ctx context.Context, req *probe.SyncRequest) (*probe.SyncR
 	if !term.live() {
 		return nil, l.shard.notLeader()
 	}
+	if err := s.mayAcknowledge(ctx); err != nil {
+		return nil, err
+	}
 	now := s.replicas.Now()
 	if n := lead.DropAhead(now, req); n > 0 {
 		s.cfg.Log.Warn("dropped results that are dated ahead of the cluster's clock; their paths will be measured again", "vp", req.VP, "results", n)

@@ -62,6 +62,7 @@ func (s *Server) peerRoutes() {
 	askSurvey.Handle(s.mux, most, s.surveyHere)
 	relaySync.Handle(s.mux, maxSyncRequest, s.sync)
 	callSource.Handle(s.mux, most, s.succession.Answer)
+	askKept.Handle(s.mux, most, s.keptHere)
 	askLeadership.Handle(s.mux, most, s.leadershipHere)
 }
 
@@ -209,6 +210,9 @@ type committed struct {
 }
 
 func (s *Server) commitCatalogHere(ctx context.Context, e *catalog.Entry) (*committed, error) {
+	if err := s.mayAcknowledge(ctx); err != nil {
+		return nil, err
+	}
 	m := &s.replicas.catalog.member
 	t, leave, err := s.catalogWrites.enter(ctx, m)
 	if err != nil {

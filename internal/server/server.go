@@ -108,6 +108,10 @@ func Open(cfg Config) (*Server, error) {
 		return nil, errors.Join(err, s.listener.Close())
 	}
 	s.succession = s.watchSuccession()
+	if err := s.succession.Recall(); err != nil {
+		s.feeds.Close()
+		return nil, errors.Join(err, s.replicas.close(), s.listener.Close())
+	}
 	s.Service = query.New(s.replicas)
 	s.Sieve = s.SieveUnreachable
 	s.Places = s.Desk
@@ -152,11 +156,11 @@ func (s *Server) routes() {
 	s.peers.Calling = s.metrics.CalledPeer
 	s.gate = gate.New(s.cfg.key, s, s.replicas, s.cfg.Log)
 	json := connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), s.gate.Interceptor(), strict{}, s.door, retryable{}, marks{s.replicas}, room.Interceptor{}, s.fencing(), s.namingHolders(), fit.Interceptor{}, s.Interceptor())
+	interceptors := connect.WithInterceptors(s.metrics.Interceptor(), s.gate.Interceptor(), stillStanding{s}, strict{}, s.door, retryable{}, marks{s.replicas}, room.Interceptor{}, s.fencing(), s.namingHolders(), fit.Interceptor{}, s.Interceptor())
 	path, public := api.NewChangewatchHandler(s, interceptors,
 		json, s.limits.Option(), connect.WithCompressMinBytes(4<<10))
 	s.mux.Handle(path, s.limits.Guard(room.New().Wrap(public)))
-	s.gate.Mount(s.mux, json, connect.WithInterceptors(strict{}, s.fencing()))
+	s.gate.Mount(s.mux, json, connect.WithInterceptors(stillStanding{s}, strict{}, s.fencing()))
 	s.mux.Handle("GET "+gate.MetricsPath, s.metrics.Handler())
 	s.mux.HandleFunc("GET "+gate.ProfilesPath, pprof.Index)
 	s.mux.HandleFunc("GET "+gate.ProfilesPath+"profile", pprof.Profile)
@@ -183,7 +187,7 @@ func (s *Server) routes() {
 
 // guarded lets through only the requests that this server may answer.
 func (s *Server) guarded(next http.Handler) http.Handler {
-	return s.replicas.hearCallers(s.gate.Wrap(s.unlessOutgrown(s.unlessSucceeded(next))))
+	return s.replicas.hearCallers(s.gate.Wrap(s.unlessOutgrown(s.byStanding(next))))
 }
 
 // Run serves until ctx ends, and then hands over what it leads and closes the data directory.
@@ -207,7 +211,7 @@ func (s *Server) Run(ctx context.Context) error {
 	workers.Go(func() { s.feeds.RunBGPLS(work, s.cfg.Advertise, s) })
 	workers.Go(func() { s.door.Run(work) })
 
-	web, served := httpServer(work, s.cfg, withGrownStack(s.guarded(s.mux))), make(chan error, 1)
+	web, served := httpServer(work, s.cfg, withGrownStack(avowingStrict(s.guarded(s.mux)))), make(chan error, 1)
 	workers.Go(func() {
 		if s.cfg.listenTLS != nil {
 			served <- web.ServeTLS(wanted.Listener(s.listener), "", "")

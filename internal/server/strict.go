@@ -2,16 +2,27 @@ package server
 
 import (
 	"context"
+	"net/http"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"changewatch.dev/changewatch/internal/server/link"
 )
 
 // strict refuses a binary request that has a field which this release lacks, as jsonCodec does in JSON.
 // The field may be a selector, and without it the call would be about everything.
 type strict struct{}
+
+// avowingStrict spares each client the call with which it would otherwise find that out.
+func avowingStrict(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(link.StrictHeader, "1")
+		next.ServeHTTP(w, r)
+	})
+}
 
 func (strict) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {

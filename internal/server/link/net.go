@@ -127,3 +127,6 @@ func (n *Net) URL(server, path string) string { return n.scheme + server + path 
 
 // QuorumPath answers a GET with 200 if the server is in touch with a quorum, and with 503 if not.
 const QuorumPath = "/quorumz"
+
+// StrictHeader, in an answer, says that the server refuses a request with a field that it does not know.
+const StrictHeader = "Changewatch-Strict"

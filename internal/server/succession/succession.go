@@ -1,23 +1,32 @@
 // Package succession keeps a restored cluster, and the one that its backup came from, from both taking writes.
 //
 // The restored servers keep calling the old ones. One that has seen those work is only a copy, as in a drill, and takes no writes until it is restarted.
-// If a prober comes first, the restored cluster has replaced them. They then serve nothing for as long as it calls.
+// If a prober comes first, the restored cluster has replaced them. They then serve nothing, until an operator says otherwise.
 // But if they have kept as many probers as it has had, it was a drill out of their reach, and is a copy after all.
+// The calls may reach another restore instead. Of the two, the one that gives way by the same rules is a copy.
 package succession
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"math"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/durable"
 )
 
 const (
 	callEvery = time.Second
+	// listenFor is how long after its start a server has had a call, if any is coming.
+	listenFor = 2 * callEvery
 	// heardFor outlasts a restart, and a few calls that fail.
 	heardFor = 10 * time.Second
 	// calledFor is how long a cluster that is in use calls addresses at which no old server answers. They may be given to others.
@@ -33,9 +42,11 @@ type Call struct {
 	// Since is as in View. Probers is how many have come since, or zero until a Reply has made it count them.
 	Since   route.Time `cbor:"4,keyasint,omitempty"`
 	Probers int        `cbor:"5,keyasint,omitempty"`
+	// Cluster is the caller's. Servers of 0.5.0 do not say.
+	Cluster uint64 `cbor:"6,keyasint,omitempty"`
 }
 
-// Reply is empty unless the server is of that cluster. Its members may have changed since the backup.
+// Reply is empty unless the server is of that cluster, or has taken its place. Its members may have changed since the backup.
 type Reply struct {
 	Works   bool     `cbor:"1,keyasint,omitempty"`
 	Members []string `cbor:"2,keyasint,omitempty"`
@@ -48,6 +59,8 @@ type View struct {
 	// Cluster is zero until it is known.
 	Cluster uint64
 	Name    string
+	// Keyed says that only a cluster with the same key can call.
+	Keyed bool
 	// Works says that the catalog has a leader. Up are the Members that are heard.
 	Works       bool
 	Members, Up []string
@@ -76,24 +89,41 @@ const (
 type Watch struct {
 	View func() View
 	Call func(ctx context.Context, address string, call *Call) (*Reply, error)
-	// Kept counts the probers that call now, and have for most of the time since some moment. Came counts those that have called at all.
-	Kept func(since route.Time) int
+	// Kept counts the probers that call now, and have for most of the time since some moment, and says whether it could ask every shard.
+	// Came counts those that have called at all.
+	Kept func(ctx context.Context, since route.Time) (kept int, sure bool)
 	Came func(ctx context.Context, since route.Time) (int, error)
 	// Now is a monotonic clock.
 	Now func() time.Duration
 	Log *slog.Logger
+	// File is where the server notes that it was replaced.
+	File string
 
 	mu sync.Mutex
 	// looked says that the old servers have been called once, or that there are none.
 	looked bool
 	role   Role
 	rival  string
-	until  time.Duration
-	// members has the old servers that the backup did not name.
-	members []string
-	// came is the last count of Came, and outnumbered says that an old server had kept as many. Only Run uses these three.
-	came        int
+	// until is when being Replaced lapses.
+	until time.Duration
+	// outnumbered says that a rival had as many probers.
 	outnumbered bool
+	// members has the old servers that the backup did not name, and came is the last count of Came. Only Run uses them.
+	members []string
+	came    int
+}
+
+const forever time.Duration = math.MaxInt64
+
+// Recall reads what an earlier run has noted.
+func (w *Watch) Recall() error {
+	rival, err := os.ReadFile(w.File)
+	if err == nil {
+		w.yield(Replaced, strings.TrimSpace(string(rival)), forever)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // Role returns the cluster's role and, unless that is Sole, what to tell an operator.
@@ -108,7 +138,8 @@ func (w *Watch) Role() (Role, string) {
 			"To replace that one, stop its servers, and then restart these.", w.rival)
 	}
 	return Replaced, fmt.Sprintf("This cluster was replaced by a restore of its backup, at %s, so it serves nothing. "+
-		"Stop its servers; `changewatch backup` or `salvage` can still read what it took meanwhile. If the restore was a mistake, stop that cluster.", w.rival)
+		"Stop its servers; `changewatch backup` or `salvage` can still read what it took meanwhile. "+
+		"If the restore was a mistake, stop that cluster, and restart each of these servers without the file %s.", w.rival, w.File)
 }
 
 // Looked reports whether Role rests on a look at the old servers. That takes a second at most once the cluster is known.
@@ -118,52 +149,99 @@ func (w *Watch) Looked() bool {
 	return w.looked
 }
 
-func (w *Watch) yield(role Role, rival string) {
+// Listened reports whether the server has run for long enough to have been told, if its cluster is replaced.
+func (w *Watch) Listened() bool { return w.Now() >= listenFor }
+
+func (w *Watch) yield(role Role, rival string, until time.Duration) {
 	was, _ := w.Role()
-	if was > role {
-		return
-	}
 	w.mu.Lock()
-	w.role, w.rival, w.until = role, rival, w.Now()+heardFor
+	if was <= role && w.until != forever {
+		w.role, w.rival, w.until = role, rival, until
+	}
 	w.mu.Unlock()
-	if _, why := w.Role(); was != role {
+	if _, why := w.Role(); was < role {
 		w.Log.Warn(why)
 	}
 }
 
 // Answer serves a Call.
-func (w *Watch) Answer(_ context.Context, call *Call) (*Reply, error) {
-	own := w.View()
-	if own.Cluster != call.Source {
-		return &Reply{}, nil
+func (w *Watch) Answer(ctx context.Context, call *Call) (*Reply, error) {
+	switch own := w.View(); {
+	case own.Cluster == call.Source:
+		return w.answerHeir(ctx, own, call), nil
+	case own.Cluster == 0 || call.Cluster == 0 || call.Cluster == own.Cluster:
+	case own.Source == call.Source:
+		return w.answerTwin(ctx, own, call), nil
+	case own.Keyed && !call.Replaces: // restored twice over, or founded anew. It may be no relation, so neither is stopped once in use
+		role, _ := w.Role()
+		return &Reply{Works: own.Works && role != Copy, Members: own.Members}, nil
 	}
+	return &Reply{}, nil
+}
+
+// answerHeir answers a cluster that was restored from this one.
+func (w *Watch) answerHeir(ctx context.Context, own View, call *Call) *Reply {
 	reply := &Reply{Works: own.Works, Members: own.Members}
-	if !call.Replaces {
-		return reply, nil
+	w.mu.Lock()
+	rival, settled := w.rival, w.until == forever
+	w.mu.Unlock()
+	if role, _ := w.Role(); role == Replaced { // so that another restore finds that one
+		reply.Members = append(slices.Clone(own.Members), rival)
 	}
-	if role, _ := w.Role(); own.Works && role != Replaced {
-		reply.Kept = w.Kept(call.Since)
+	if !call.Replaces || settled {
+		return reply
 	}
-	if reply.Kept < max(call.Probers, 1) {
-		reply.Kept = 0
-		w.yield(Replaced, call.From)
+	var sure bool
+	if own.Works {
+		reply.Kept, sure = w.Kept(ctx, call.Since)
 	}
-	return reply, nil
+	if reply.Kept >= max(call.Probers, 1) {
+		return reply
+	}
+	until := w.Now() + heardFor
+	if reply.Kept = 0; sure { // the rival's silence is then no leave to take writes that it will never get
+		if err := durable.WriteFile(w.File, []byte(call.From+"\n")); err != nil {
+			w.Log.Warn("cannot note that this cluster was replaced", "error", err)
+		} else {
+			until = forever
+		}
+	}
+	w.yield(Replaced, call.From, until)
+	return reply
+}
+
+// answerTwin answers another restore of the cluster that this one came from.
+func (w *Watch) answerTwin(ctx context.Context, own View, call *Call) *Reply {
+	role, _ := w.Role()
+	reply := &Reply{Works: own.Works && role != Copy, Members: own.Members}
+	if !call.Replaces || !reply.Works {
+		return reply
+	}
+	kept, sure := w.Kept(ctx, max(call.Since, own.Since))
+	if kept >= max(call.Probers, 1) {
+		reply.Kept = kept
+	} else if sure {
+		w.mu.Lock()
+		w.outnumbered = true
+		w.mu.Unlock()
+		w.yield(Copy, call.From, 0)
+	}
+	return reply
 }
 
 // Run calls the old servers until ctx ends, or there is no more need.
 func (w *Watch) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		own, wait := w.View(), poll
+		own, next := w.View(), time.After(poll)
 		if own.Cluster != 0 {
-			answered := w.round(ctx, own)
-			if wait = callEvery; own.Source == 0 || own.For > calledFor && !answered {
+			next = time.After(callEvery) // from the round's start, since an address that is silent takes all of it
+			if answered := w.round(ctx, own); own.Source == 0 || own.For > calledFor && !answered {
 				return
 			}
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(wait):
+		case <-next:
 		}
 	}
 }
@@ -171,6 +249,7 @@ func (w *Watch) Run(ctx context.Context) {
 // round reports whether any old server answered.
 func (w *Watch) round(ctx context.Context, own View) (answered bool) {
 	answered, kept, rival := w.callAll(ctx, own)
+	var outnumbered bool
 	if kept > 0 {
 		counting, cancel := context.WithTimeout(ctx, callEvery)
 		defer cancel()
@@ -179,12 +258,12 @@ func (w *Watch) round(ctx context.Context, own View) (answered bool) {
 			w.came = came
 			return w.round(ctx, own)
 		}
-		w.outnumbered = err == nil // with no count, it gives way until the next round
-		w.yield(Copy, rival)
+		outnumbered = err == nil // with no count, it gives way until the next round
+		w.yield(Copy, rival, 0)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.looked = true; own.InUse && w.role == Copy && kept == 0 && !w.outnumbered { // this server's catalog did not yet say so
+	if w.looked, w.outnumbered = true, w.outnumbered || outnumbered; own.InUse && w.role == Copy && kept == 0 && !w.outnumbered { // this server's catalog did not yet say so
 		w.role = Sole
 	}
 	return answered
@@ -194,7 +273,9 @@ func (w *Watch) round(ctx context.Context, own View) (answered bool) {
 func (w *Watch) callAll(ctx context.Context, own View) (answered bool, kept int, rival string) {
 	ctx, cancel := context.WithTimeout(ctx, callEvery)
 	defer cancel()
-	call := &Call{Source: own.Source, From: own.Name, Replaces: own.InUse && !w.outnumbered, Since: own.Since, Probers: w.came}
+	w.mu.Lock()
+	call := &Call{Source: own.Source, Cluster: own.Cluster, From: own.Name, Replaces: own.InUse && !w.outnumbered, Since: own.Since, Probers: w.came}
+	w.mu.Unlock()
 	w.members = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.members, own.SourceMembers))))
 	replies := make([]*Reply, len(w.members))
 	var calls sync.WaitGroup
@@ -209,7 +290,7 @@ func (w *Watch) callAll(ctx context.Context, own View) (answered bool, kept int,
 			continue
 		}
 		if answered = true; r.Works && !own.InUse {
-			w.yield(Copy, w.members[i])
+			w.yield(Copy, w.members[i], 0)
 		}
 		if r.Kept > kept {
 			kept, rival = r.Kept, w.members[i]
@@ -223,7 +304,7 @@ func (w *Watch) callAll(ctx context.Context, own View) (answered bool, kept int,
 func (w *Watch) WhileSole(ctx context.Context, work func(context.Context)) {
 	await := func(ctx context.Context, sole bool) bool {
 		for ; ctx.Err() == nil; time.Sleep(poll) {
-			if role, _ := w.Role(); w.Looked() && (role == Sole) == sole {
+			if role, _ := w.Role(); w.Looked() && w.Listened() && (role == Sole) == sole {
 				return true
 			}
 		}

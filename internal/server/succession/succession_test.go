@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -16,14 +19,17 @@ import (
 // world has servers that reach each other by name, unless it is cut.
 type world struct {
 	servers map[string]*Watch
-	cut     atomic.Bool
-	calls   atomic.Int64
+	// dir is set where servers can count all their probers, and so may have something to note.
+	dir   string
+	cut   atomic.Bool
+	calls atomic.Int64
 }
 
 func (w *world) add(view func() View) *Watch {
 	began := time.Now()
 	s := &Watch{View: view, Now: func() time.Duration { return time.Since(began) }, Log: slog.New(slog.DiscardHandler)}
-	s.Kept = func(route.Time) int { return 0 }
+	s.Kept = func(context.Context, route.Time) (int, bool) { return 0, w.dir != "" }
+	s.File = filepath.Join(w.dir, view().Name)
 	s.Call = func(ctx context.Context, address string, call *Call) (*Reply, error) {
 		if w.calls.Add(1); w.cut.Load() || w.servers[address] == nil {
 			return nil, errors.New("no answer")
@@ -97,7 +103,7 @@ func TestTheClusterWithMoreProbersGoesOn(t *testing.T) {
 			fresh, source := w.add(restored(true, 0)), w.add(old("a", true, "a"))
 			var kept atomic.Int64
 			kept.Store(int64(c.kept))
-			source.Kept = func(route.Time) int { return int(kept.Load()) }
+			source.Kept = func(context.Context, route.Time) (int, bool) { return int(kept.Load()), false }
 			fresh.Came = func(context.Context, route.Time) (int, error) { return c.came, c.err }
 			go fresh.Run(t.Context())
 			if synctest.Wait(); !slices.Equal(roles(fresh, source), c.want) {
@@ -145,5 +151,78 @@ func TestWorkIsDoneOnlyWhileSole(t *testing.T) {
 		want("once those calls have stopped", heardFor, [2]int64{2, 1})
 		stop()
 		time.Sleep(time.Second)
+	})
+}
+
+func TestAServerThatKnowsItselfReplacedStaysSoUntilItsNoteIsDeleted(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{servers: map[string]*Watch{}, dir: dir}
+		working, lone := w.add(old("a", true, "a")), w.add(old("b", false, "b"))
+		go w.add(restored(true, 0)).Run(t.Context())
+		time.Sleep(time.Minute)
+		w.cut.Store(true)
+		time.Sleep(time.Hour)
+		restart := func() *Watch {
+			s := w.add(old("a", true, "a"))
+			if err := s.Recall(); err != nil {
+				t.Fatal(err)
+			}
+			return s
+		}
+		if got := roles(working, restart(), lone); !slices.Equal(got, []Role{Replaced, Replaced, Sole}) {
+			t.Errorf("the one that counted, the same after a restart, and one that could not count are %v", got)
+		}
+		if err := os.Remove(working.File); err != nil || roles(restart())[0] != Sole {
+			t.Errorf("without its note it is still replaced: %v", err)
+		}
+	})
+}
+
+// The first restore has taken the old cluster's address, or is known to a survivor there. The second has an address of its own.
+func TestOfTwoRestoresOfOneClusterOneTakesWrites(t *testing.T) {
+	for seed := range uint64(200) {
+		dir, draw := t.TempDir(), rand.New(rand.NewPCG(seed, 0))
+		synctest.Test(t, func(t *testing.T) {
+			w, probers, bySurvivor := &world{servers: map[string]*Watch{}, dir: dir}, []int{draw.IntN(4), draw.IntN(4)}, draw.IntN(2) == 0
+			names := []string{"a", "spare"}
+			if bySurvivor {
+				names[0], probers[0] = "new", 1+probers[0]
+				w.add(old("a", false, "a"))
+			}
+			var twins []*Watch
+			for i, name := range names {
+				s := w.add(func() View {
+					return View{Name: name, Cluster: uint64(2 + i), Works: true, Members: []string{name}, Source: 1, SourceMembers: []string{"a"}, InUse: probers[i] > 0}
+				})
+				s.Kept = func(context.Context, route.Time) (int, bool) { return probers[i], true }
+				s.Came = func(context.Context, route.Time) (int, error) { return probers[i], nil }
+				twins = append(twins, s)
+			}
+			for _, s := range twins {
+				go s.Run(t.Context())
+				time.Sleep(callEvery/3 + time.Duration(draw.IntN(5))*callEvery)
+			}
+			time.Sleep(time.Minute)
+			got := roles(twins...)
+			first, second := slices.Equal(got, []Role{Sole, Copy}), slices.Equal(got, []Role{Copy, Sole})
+			if !first && !second || probers[0] > probers[1] && !first || probers[1] > probers[0] && !second {
+				t.Errorf("seed %d: with %v probers the roles are %v", seed, probers, got)
+			}
+		})
+	}
+}
+
+func TestARestoreIsACopyBesideAnyClusterWithItsKeyAtTheOldAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{servers: map[string]*Watch{}}
+		drill := w.add(restored(false, 0))
+		other := w.add(func() View {
+			return View{Name: "a", Keyed: true, Cluster: 5, Source: 4, Works: true, Members: []string{"a"}}
+		})
+		go drill.Run(t.Context())
+		if time.Sleep(time.Minute); !slices.Equal(roles(drill, other), []Role{Copy, Sole}) {
+			t.Errorf("the roles are %v", roles(drill, other))
+		}
 	})
 }

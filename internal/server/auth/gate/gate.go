@@ -126,7 +126,9 @@ var needs = func() map[string]need {
 }()
 
 // OnlyReads reports whether a path is that of a call of the API which changes nothing.
-func OnlyReads(path string) bool { return needs[path] == needRead }
+func OnlyReads(path string) bool {
+	return needs[path] == needRead || path == api.AccessListCredentialsProcedure
+}
 
 func needOf(path string) need {
 	// The mux redirects a path with dots in it, so none of these prefixes can lead elsewhere.
