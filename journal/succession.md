@@ -27,8 +27,13 @@ A backup names its cluster and that one's servers. Each restored server calls th
 Both roles at first lapsed 10 s after the last call. An independent model then pointed a test prober at a drill, and cut the copy off for 20 s. It came into use, and stopped production when the cut healed.
 Silence is no operator's act, so a copy now stays one. We did not store that: whoever had forgotten an old server would have had to restore again, where a restart will do.
 
-Being replaced still lapses. We first meant a replaced server to exit and mark its disk. But a lone restored server at a member's address already exits when the old cluster claims it, so both could have stopped for good.
-A role that lapses also makes a mistake cheap: stop the wrong cluster, and the right one goes on.
+Being replaced lapsed until 0.5.0, so that a mistake was cheap: stop the wrong cluster, and the right one goes on. We had also feared that both could stop for good, since a lone restored server at a member's address exits when the old cluster claims it.
+But then a restart of the live cluster, or a cut of 10 s, let servers that *knew* themselves replaced acknowledge writes. Two clusters that stop and say why cost less than that.
+
+So a server that has a quorum, and has counted its probers at every shard's leader, now notes the verdict in the file `replaced`, and only an operator deletes that. A verdict that rests on less still lapses. A server without a quorum can take no writes anyway.
+
+An old server that started took writes until the next call. Calls now begin each second, where a silent address used to make that two. And a leader acknowledges nothing in its first 2 s.
+A lone server and a new cluster already listened for that long, and a server that rejoins a working cluster does not lead so soon. So only a restart of a whole cluster pays, with about a second.
 
 ## When both have probers
 
@@ -45,16 +50,41 @@ A prober has *stayed* if it calls now, and has for over half of the time since t
 An old server answers a claim either by giving way or with its count, on which the caller becomes a copy or calls again with a greater one. So one of the two always yields. The restored cluster counts only when asked, as that reads every shard.
 Once outnumbered it stops claiming until it is restarted, so a later restart of production does not promote it. If it cannot count, it gives way for one round only.
 
-## What is left
+An old server used to count only the shards that it had, and only probers that were calling. So a drill with one prober replaced production if they met while that was restarting. Once the verdict was to last, that had to go.
+It now asks each shard's leader. For 30 s after a start it also counts the probers that had stayed until it stopped, less one: they may all have been moved to the new cluster since, which must then win the tie.
 
-- Two clusters that cannot reach each other both take writes. No protocol can help that, short of a third party. The old one's writes stay in its directories, and its backup still works.
-- An old server that starts takes writes for up to a second, until the next call.
-- A drill that starts out of production's reach, with probers and the production key, still replaces production if it has more probers, or if production is down or has none when they meet. So it does if production's probers were away for half of the drill's time. The manual says to give such a copy another key.
-- An old server counts only the shards that it has. In a cluster with more servers than replicas the count is short, and a server that has too few is replaced for 10 s while another holds out.
-- Two restores of one backup do not know of each other. The calls end after 30 days without an answer, since the addresses may be given to others.
+## Two restores
+
+A [second restore](bugs/second-restore-takes-writes.md) calls the old addresses too, and may find the first there. A replaced survivor also tells it where the first is.
+
+| Who answers | What follows |
+|---|---|
+| Another restore of the same cluster | The same rules, but the loser is a copy and not replaced, since a drill on the old machines should be readable. Its probers count from when it came into use, or a week-old drill would beat a new production |
+| Any other cluster with the same key | A restore that is not in use yet becomes a copy. That covers a backup from two restores ago. Once in use neither stops the other, since old machines may have become a staging cluster |
+
+We first planned a tie-break for two restores that call each other. A copy does not claim to work, so only calls that cross make both yield, and that is safe.
+
+## What is left, and why it must be
+
+| Case | The run that it cannot be told from | Test |
+|---|---|---|
+| Old servers that have never been in the restored cluster's reach take writes. So do two restores that know no address of each other's | To the old servers, a run with no restore. To the restored ones, a run in which the old are destroyed. Each must serve in its run, and it gets the same packets in both | `survivors-out-of-reach` |
+| A drill that began out of reach, with production's key and more probers than stayed with production, replaces it | A true restore, with survivors that kept a few probers. The commands, files and calls are the same, and only the operator's intent differs | `drill-replaces-production` |
+
+What we tried against those:
+
+| Option | Verdict |
+|---|---|
+| A restore is read-only until a command promotes it | It would cure the drill. It does nothing about survivors, who still hear nothing. And every restore after a disaster would need one more step, to guard against a drill that ignores the manual three times over |
+| Count only probers that have served the old cluster | A drill's are new. But so are all probers after a disaster that took them too, and the survivors would then win with one |
+| Probers carry the news to the survivors | A prober that has found the live cluster does not call them again, and one that is stranded with them has not heard it |
+| A cluster needs a lease from a third party | It cures both, and makes that party's failure everyone's |
+
+A drill that wins takes only writes that it has logged, and production then refuses and says why. So that case costs availability, and no write is acknowledged by both once they have met.
+The calls end after 30 days without an answer, since the addresses may be given to others.
 
 ## Tests
 
 `TestARestoredClusterTakesNoWritesWhileItsSourceWorks` has the set-up of the known issue. That test wanted the *old* cluster to refuse, which is the second option above. This one wants exactly one of the two to take writes.
 `TestADrillThatBeganOutOfReachDoesNotStopItsSource` and `TestTheClusterWithMoreProbersGoesOn` have probers on both sides.
-`TestSurvivorsServeNothingWhileTheClusterThatReplacedThemRuns` has the other order. Seven tests restored beside a running cluster and then probed with the copy. They now stop the old one first, as the manual said.
+`TestSurvivorsServeNothingOnceTheyAreReplaced` has the other order. Seven tests restored beside a running cluster and then probed with the copy. They now stop the old one first, as the manual said.
