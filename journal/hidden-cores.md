@@ -53,7 +53,7 @@ A link counts while both its routers list it. These do not make one leave:
 | A reflector that loses its own source | Under half the links are refused, unless all that went were one router's |
 | A new designated router | A LAN is stored as a link for each pair of its routers |
 | Traffic engineering is switched on or off, and addresses come or go | Only a fall in the number of links between two routers counts |
-| The next load after the topology went stale | Nobody knows when the link left |
+| The next load after the topology went stale | At first what it lacked was forgotten. It is now [taken as a first table](bugs/link-lost-while-stale.md) |
 
 ## What was real in the tests
 

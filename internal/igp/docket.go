@@ -69,7 +69,7 @@ func sharesLink(a, b *event.Event) bool {
 	return slices.ContainsFunc(a.Loss.Links, func(name string) bool { return slices.Contains(b.Loss.Links, name) })
 }
 
-// statusOf keeps an event open while the links that left as it began are gone. It settles if the topology has ceased to know them.
+// statusOf keeps an event open while the links that left as it began are gone, or gone again. It settles if the topology has ceased to know them.
 func (d *Docket) statusOf(e *event.Event, now route.Time) event.Status {
 	its := func(l Link) bool { return slices.Contains(e.Loss.Links, l.name()) }
 	switch {
@@ -79,6 +79,8 @@ func (d *Docket) statusOf(e *event.Event, now route.Time) event.Status {
 		return event.Open
 	case slices.ContainsFunc(d.Map.Links, its):
 		return event.Undone
+	case slices.ContainsFunc(d.Map.Gone, func(gone Departure) bool { return its(gone.Link) }): // they came and went between two dockets
+		return event.Open
 	}
 	return event.Settled
 }

@@ -140,7 +140,7 @@ func TestALinkHasLeftOnlyIfThatCannotBeTheFeedsDoing(t *testing.T) {
 		wants string
 	}{
 		{"a link", topology("ab bc cd de ec bf fa"), Dump, "[ac]"},
-		{"the first after a stale one", topology("ab bc cd de ec bf fa"), Belated, "[]"},
+		{"the first after a stale one", topology("ab bc cd de ec bf fa"), FirstTable, "[ac]"},
 		{"a router", topology("ab bc ca cd de ec"), Dump, "[af bf]"},
 		{"an area", topology("ab bc ca bf fa"), Dump, "[]"},
 		{"two routers that a speaker withdraws", topology("ab bc ca bf fa"), Withdrawals, "[cd ce]"},
@@ -225,6 +225,20 @@ func TestALinksEventLastsUntilItIsBack(t *testing.T) {
 	same(t, "gone again", c.after(time.Minute), "[1.2 open link 100]")
 	c.now = c.now.Add(event.HomeKeptFor)
 	same(t, "after a day", c.after(time.Minute), "[1.2 settled link 100]")
+}
+
+func TestALinkThatComesAndGoesBetweenTwoDocketsKeepsItsEventOpen(t *testing.T) {
+	const rest = "pz aq=20 qz"
+	c := newCourt("ap "+rest, Steps{step("a", "z"): 100})
+	c.becomes(topology(rest))
+	for range 3 {
+		same(t, "while it is gone", c.after(time.Minute), "[1.1 open link 100]")
+		c.becomes(topology("ap " + rest))
+		c.becomes(topology(rest))
+	}
+	c.after(time.Minute)
+	c.becomes(topology("ap " + rest))
+	same(t, "once it is back", c.after(time.Minute), "[1.1 undone link 100]")
 }
 
 func TestWhatAFirstTableLacksIsAnEventOnlyIfThatLasts(t *testing.T) {

@@ -32,10 +32,8 @@ type Departure struct {
 type Witness uint8
 
 const (
-	// Belated topologies come after the last went stale. What they lack is forgotten, since nobody knows when it left.
-	Belated Witness = iota
-	// FirstTable is one that a speaker may have sent before it had learnt all.
-	FirstTable
+	// FirstTable is one that a speaker may have sent before it had learnt all, or the first after the last went stale.
+	FirstTable Witness = iota
 	// Dump is a whole database, which may be of fewer areas than the last.
 	Dump
 	// Withdrawals come from a speaker that has had the link, and says that it is gone.
@@ -77,7 +75,7 @@ func (r Record) With(t Topology, by Witness, after, now route.Time) (Record, err
 	}
 	for _, l := range lost {
 		disowned := t.has(l.A.Router) || t.has(l.B.Router)
-		if by == Withdrawals && disowned || by != Belated && !unaccounted[l.A.Router] && !unaccounted[l.B.Router] {
+		if by == Withdrawals && disowned || !unaccounted[l.A.Router] && !unaccounted[l.B.Router] {
 			next.Gone = append(next.Gone, Departure{Link: l, After: after, At: now, Doubted: by == FirstTable})
 		}
 	}

@@ -77,7 +77,7 @@ func TestATopologyIsSetAsideWhileCurrentRoutesContradictIt(t *testing.T) {
 	}
 }
 
-func TestAStaleTopologyIsSetAsideAndShowsNoLinkToHaveLeft(t *testing.T) {
+func TestAStaleTopologyIsSetAsideAndTheNextShowsWhatHasLeft(t *testing.T) {
 	c := newCore(t)
 	c.cutOff(30, 5)
 	c.load(true)
@@ -87,7 +87,7 @@ func TestAStaleTopologyIsSetAsideAndShowsNoLinkToHaveLeft(t *testing.T) {
 		t.Errorf("impact says %v", res)
 	}
 	c.load(false)
-	if res := c.after(&Keeper{Book: c.Book}, 0); res.GetSetAside() != "" || len(res.GetGone()) > 0 {
+	if res := c.after(&Keeper{Book: c.Book}, 0); res.GetSetAside() != "" || len(res.GetGone()) != 1 {
 		t.Errorf("the next is %v", res)
 	}
 }

@@ -75,7 +75,7 @@ func (s *Topologies) take(ctx context.Context, t igp.Topology, by igp.Witness, f
 	return s.Change(ctx, inventory.HeardKey, func(route.Time, []byte) ([]byte, error) { return codec.Marshal(from) })
 }
 
-// follow returns the record that a topology makes of the last. One that has gone stale says nothing of when a link left.
+// follow returns the record that a topology makes of the last. A link that has left while that was stale is a fault all the same.
 func follow(old []byte, last inventory.Heard, t igp.Topology, by igp.Witness, source string, now route.Time) (_ []byte, err error) {
 	var r igp.Record
 	_ = codec.Unmarshal(old, &r) // there may be none
@@ -84,7 +84,7 @@ func follow(old []byte, last inventory.Heard, t igp.Topology, by igp.Witness, so
 	}
 	next, err := r.With(t, by, last.At, now)
 	if last.Stale(now) {
-		if next, err = r.With(t, igp.Belated, last.At, now); err != nil {
+		if next, err = r.With(t, igp.FirstTable, last.At, now); err != nil {
 			next, err = igp.Record{Topology: t}, nil
 		}
 	}
