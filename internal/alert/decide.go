@@ -356,7 +356,6 @@ func (a *Alert) held(cfg Config, look *Look, since route.Time) bool {
 
 // justSilent reports whether one of its shards has come back too lately to have said what it lost.
 func (a *Alert) justSilent(look *Look) bool {
-	const realigning = 20 * time.Second
 	return slices.ContainsFunc(a.Shards, func(index int) bool {
 		at, was := look.LastSilent[index]
 		return was && look.At.Sub(at) < realigning

@@ -46,6 +46,8 @@ type State struct {
 	DegradedAsOf route.Time  `cbor:"21,keyasint,omitempty"`
 	// Surveyed is the time of the last Survey that changed anything.
 	Surveyed route.Time `cbor:"23,keyasint,omitempty"`
+	// Standings are those of the vantage points that are silent, or lately were. They begin at cluster version 4.
+	Standings map[string]Standing `cbor:"40,keyasint,omitempty"`
 }
 
 // Letter is a notice and the webhooks that have yet to accept it.

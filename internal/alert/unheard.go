@@ -2,6 +2,7 @@ package alert
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -22,12 +23,15 @@ const (
 	HeardFor = 25 * time.Second
 	// unheardTogether is how far apart the probers that one fault silences may be found so.
 	unheardTogether = 15 * time.Second
+	// realigning is how long a shard that has lost its data may take to have its vantage points again, and to say what it lost.
+	realigning = 20 * time.Second
 )
 
 // Caller is a vantage point that should be probing. It is online if its prober is heard, and can measure.
+// One that was never heard raises no alert. It does hold one, since its shard must then have lost its data.
 type Caller struct {
 	*api.VantagePoint
-	// Since is when this server first found it online, or not, as it is now.
+	// Since is when it was first found online, or not, as it is now. It leaves out the time between two leaders.
 	Since route.Time
 	// Before is the Since before that, or zero.
 	Before route.Time
@@ -40,11 +44,57 @@ type Caller struct {
 // RollCall lacks the vantage points of silent shards, and those that are paused or have no paths.
 type RollCall []Caller
 
+// Standing is for how long a vantage point has been found silent, or online again, so that the next leader counts on from there.
+type Standing struct {
+	_      struct{} `cbor:",toarray"`
+	Online bool
+	For    time.Duration
+	// At is when that was so, and Heard when the shard had last heard it.
+	At, Heard route.Time
+}
+
+// FoundSince returns a Caller's Since for a leader that has just found it as it is.
+// No prober can be heard while the servers are down, so a long break starts the count again, unless that was complete.
+func (s *State) FoundSince(vp *api.VantagePoint, now route.Time) route.Time {
+	was, known := s.Standings[vp.GetName()]
+	stillSilent := !was.Online && was.For >= UnheardFor && was.Heard == wire.Time(vp.GetHeardAt())
+	if known && was.Online == vp.GetOnline() && (now.Sub(was.At) < UnheardFor || stillSilent) {
+		return now.Add(-was.For)
+	}
+	return now
+}
+
+// noteStandings stores them while their time still matters.
+func (s *State) noteStandings(look *Look) {
+	const every = 5 * time.Second
+	next := map[string]Standing{}
+	if look.Partial {
+		maps.Copy(next, s.Standings)
+	}
+	for _, c := range look.RollCall {
+		is := Standing{Online: c.GetOnline(), For: look.At.Sub(c.Since), At: look.At, Heard: wire.Time(c.GetHeardAt())}
+		was, known := s.Standings[c.GetName()]
+		complete := !was.Online && was.For >= UnheardFor && was.Heard == is.Heard
+		switch told := slices.ContainsFunc(s.Alerts, func(a *Alert) bool { return a.Closed == 0 && a.isAbout(c) }); {
+		case !told && (is.Online || is.Heard == 0 || is.For < every):
+			delete(next, c.GetName())
+		case known && was.Online == is.Online && (complete || look.At.Sub(was.At) < every):
+			next[c.GetName()] = was
+		default:
+			next[c.GetName()] = is
+		}
+	}
+	s.Standings = next
+}
+
 // judgeUnheard has one alert fire for the vantage points that fell silent together, and that a rule counts. Those that have one already count too.
 func (s *State) judgeUnheard(cfg Config, look *Look) {
 	silent := look.RollCall.those(func(c Caller) bool {
-		return !c.GetOnline() && !c.Excused && look.At.Sub(c.Since) >= UnheardFor-unheardTogether
+		return !c.GetOnline() && c.GetHeardAt() != nil && !c.Excused && look.At.Sub(c.Since) >= UnheardFor-unheardTogether
 	})
+	if !look.Mixed {
+		defer s.noteStandings(look)
+	}
 	untold := silent
 	for _, a := range s.Alerts {
 		if len(a.Unheard) > 0 && a.Closed == 0 {
@@ -97,8 +147,8 @@ func (s *State) followUnheard(cfg Config, look *Look, a *Alert) {
 	left := slices.DeleteFunc(slices.Clone(look.RollCall), func(c Caller) bool {
 		return !slices.Contains(a.Unheard, c.GetName()) || c.GetOnline() && look.At.Sub(c.Since) >= max(cfg.hold(), HeardFor)
 	})
-	switch {
-	case len(left) == len(a.Unheard) || a.justSilent(look):
+	switch absent := len(look.RollCall.those(a.isAbout)) < len(a.Unheard); {
+	case len(left) == len(a.Unheard) || a.justSilent(look) || absent && look.At.Sub(look.Resumed) < realigning:
 	case len(left) == 0:
 		s.close(cfg, look.At, a)
 	default:

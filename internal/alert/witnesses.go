@@ -57,10 +57,21 @@ func (a *Alert) keep(o *Outage) {
 	a.Witnesses[o.Rule] = a.Witnesses[o.Rule].With(o.Witnesses)
 }
 
-// WitnessesOf returns those that an event's alert has kept for a rule.
-func (s *State) WitnessesOf(id uint64, rule string) Witnesses {
+// WitnessesFor returns those that it has kept for a rule, and for the rules that are gone, since this may be one of them renamed.
+func (a *Alert) WitnessesFor(cfg Config, rule string) Witnesses {
+	all := a.Witnesses[rule]
+	for _, name := range a.Rules {
+		if a.firesUnder(name) && !cfg.onOutages(name) && cfg.onOutages(rule) {
+			all = all.With(a.Witnesses[name])
+		}
+	}
+	return all
+}
+
+// WitnessesOf is WitnessesFor for an event's alert.
+func (s *State) WitnessesOf(cfg Config, id uint64, rule string) Witnesses {
 	if a := s.following(id); a != nil {
-		return a.Witnesses[rule]
+		return a.WitnessesFor(cfg, rule)
 	}
 	return Witnesses{}
 }

@@ -24,7 +24,7 @@ func (o *office) keepRoll() {
 	}
 }
 
-// LostAt returns when a shard's loss was last accepted or it was salvaged from an old copy, or zero.
+// LostAt returns when a shard's loss was last accepted or it was salvaged from an old copy or none, or zero.
 func (r *replicas) LostAt(index int) (at route.Time) {
 	r.Catalog(func(c *catalog.State) {
 		salvaged, _ := strconv.ParseInt(string(c.Setting(salvagedKey(replica.Shard(index)))), 10, 64) // it is zero if there is none

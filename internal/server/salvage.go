@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"slices"
 	"strconv"
 	"time"
 
@@ -30,6 +31,8 @@ type examiner struct {
 	retainDays int
 	// found is where the vantage points are, and logged where the catalog has them.
 	found, logged catalog.Placement
+	// marks are the catalog's settings of salvagedKey.
+	marks map[string][]byte
 }
 
 type examined struct {
@@ -37,12 +40,14 @@ type examined struct {
 	edited uint64
 	now    route.Time
 	behind bool
-	// mark is its salvagedKey in the catalog.
-	mark []byte
 }
 
-// salvagedKey is the setting that says when a salvage last took a shard from a copy that was behind.
-func salvagedKey(id replica.GroupID) string { return fmt.Sprint("salvaged/", int(id-replica.Shard(0))) }
+const salvagedKeys = "salvaged/"
+
+// salvagedKey is the setting that says when a salvage last lacked a shard, or took it from a copy that was behind.
+func salvagedKey(id replica.GroupID) string {
+	return fmt.Sprint(salvagedKeys, int(id-replica.Shard(0)))
+}
 
 func (x *examiner) Examine(id replica.GroupID, from replica.Copy) error {
 	if id == replica.Catalog {
@@ -72,9 +77,8 @@ func (x *examiner) examineCatalog(from replica.Copy) error {
 	if err := cmp.Or(from.Check(), from.Replay(c)); err != nil {
 		return err
 	}
-	x.logged, x.now = c.Placement(), max(x.now, c.Now())
-	for i, s := range x.shards {
-		x.shards[i].mark = c.Setting(salvagedKey(s.id))
+	x.logged, x.now, x.marks = c.Placement(), max(x.now, c.Now()), maps.Collect(c.Settings(salvagedKeys))
+	for _, s := range x.shards {
 		if s.edited < c.ForgottenEdits() {
 			x.log.Warn("a shard is too far behind to catch up with changes of destinations and vantage points; make those since then again, or try another survivor",
 				"group", s.id, "since", s.now.Std().UTC())
@@ -84,7 +88,7 @@ func (x *examiner) examineCatalog(from replica.Copy) error {
 }
 
 // Amend puts right a catalog that is lost, or is older or newer than the shards, about where the vantage points are.
-// It also marks the shards that are old.
+// It also marks the shards that are old or missing.
 func (x *examiner) Amend(shards, firstShards int) [][]byte {
 	var right catalog.Placement
 	for vp, index := range x.logged.Shards {
@@ -100,16 +104,16 @@ func (x *examiner) Amend(shards, firstShards int) [][]byte {
 		}
 	}
 	if maps.Equal(right.Shards, x.logged.Shards) {
-		return x.markOld()
+		return x.markLost(shards)
 	}
 	entry, _ := codec.Marshal(&catalog.Entry{Placement: &right}) // plain data always encodes
-	return append(x.markOld(), entry)
+	return append(x.markLost(shards), entry)
 }
 
-func (x *examiner) markOld() (entries [][]byte) {
-	for _, s := range x.shards {
-		if s.behind {
-			swap := &catalog.Swap{Key: salvagedKey(s.id), Old: s.mark, New: strconv.AppendInt(nil, int64(x.now+1), 10)}
+func (x *examiner) markLost(shards int) (entries [][]byte) {
+	for index := range shards {
+		if id := replica.Shard(index); !slices.ContainsFunc(x.shards, func(s examined) bool { return s.id == id && !s.behind }) {
+			swap := &catalog.Swap{Key: salvagedKey(id), Old: x.marks[salvagedKey(id)], New: strconv.AppendInt(nil, int64(x.now+1), 10)}
 			entry, _ := codec.Marshal(&catalog.Entry{Swap: swap}) // plain data always encodes
 			entries = append(entries, entry)
 		}

@@ -38,7 +38,7 @@ func (r *ruling) noteLost(at route.Time) error {
 			continue
 		}
 		e := &api.Event{Id: a.ID, BeganAt: wire.Stamp(a.Opened)}
-		if away, err := r.witnessesAway(e, r.rule, a.Witnesses[r.rule.Name]); err != nil {
+		if away, err := r.witnessesAway(e, r.rule, a.WitnessesFor(r.cfg.Config, r.rule.Name)); err != nil {
 			return err
 		} else if away {
 			r.look.Lost = append(r.look.Lost, a.ID)
@@ -53,7 +53,7 @@ func (l *looking) lostAndAway(e *api.Event, rules []string) (away bool, err erro
 		return false, nil
 	}
 	for _, rule := range l.cfg.InForce() {
-		switch w := l.state.WitnessesOf(e.GetId(), rule.Name); {
+		switch w := l.state.WitnessesOf(l.cfg.Config, e.GetId(), rule.Name); {
 		case !slices.Contains(rules, rule.Name):
 		case len(w.Paths) > 0:
 			away, err = l.witnessesAway(e, rule, w)
@@ -102,7 +102,7 @@ func (l *looking) witnessesAway(e *api.Event, rule alert.Rule, w alert.Witnesses
 func excluded(now *api.Path) bool { return now.GetStaleness() == api.Staleness_STALENESS_EXCLUDED }
 
 func getsAsFar(e *api.Event, usual route.Route, now *api.Path) bool {
-	return wire.Time(now.GetRoute().GetMeasuredAt()) > wire.Time(e.GetBeganAt()) && route.ReachOf(usual, host.HopsOf(now.GetRoute())) == route.AsFar
+	return !now.GetImported() && wire.Time(now.GetRoute().GetMeasuredAt()) > wire.Time(e.GetBeganAt()) && route.ReachOf(usual, host.HopsOf(now.GetRoute())) == route.AsFar
 }
 
 func (l *looking) exampleAway(e *api.Event) (bool, error) {

@@ -113,3 +113,28 @@ func TestAnExcludedPathHoldsNoAlertAfterALoss(t *testing.T) {
 	s.run(describeEvery)
 	s.expect("opened closed")
 }
+
+func TestRenamingARuleKeepsItsWitnesses(t *testing.T) {
+	s, tracked := lostOutage(t)
+	s.mend(tracked[:1])
+	renamed := cut
+	renamed.Name = "renamed"
+	cfg := s.watcher.config()
+	cfg.Rules = []alert.Rule{renamed}
+	s.watcher.setup.Store(&setup{Config: cfg})
+	s.run(3 * alert.DefaultHold)
+	s.expect("opened")
+	s.mend(tracked)
+	s.run(describeEvery + pastHold)
+	s.expect("opened closed")
+}
+
+func TestAnImportDoesNotShowLostPathsToBeBack(t *testing.T) {
+	s, tracked := lostOutage(t)
+	s.mend(tracked)
+	for _, p := range tracked {
+		p.Imported = true
+	}
+	s.run(3 * alert.DefaultHold)
+	s.expect("opened")
+}

@@ -13,7 +13,7 @@ import (
 
 const rollCallEvery = 5 * time.Second
 
-// callRoll finds which vantage points are heard. No prober can be while the servers are down, so each lapse starts the count again.
+// callRoll finds which vantage points are heard.
 func (w *watcher) callRoll(l *looking) (alert.RollCall, error) {
 	vps, err := remember(l, question{topic: callsOfProbers}, rollCallEvery, func() ([]*api.VantagePoint, error) { return l.Host.Probing(l.ctx) })
 	if err != nil {
@@ -26,7 +26,9 @@ func (w *watcher) callRoll(l *looking) (alert.RollCall, error) {
 			roll[i].Excused, roll[i].Weight = l.mayBeCutOff(vp), float64(vp.GetPaths())+l.extraWeight()
 		}
 		switch was, known := last[vp.GetName()]; {
-		case known && was.GetOnline() == vp.GetOnline():
+		case !known:
+			roll[i].Since = l.state.FoundSince(vp, l.now)
+		case was.GetOnline() == vp.GetOnline():
 			roll[i].Since, roll[i].Before = was.Since, was.Before
 		case was.GetOnline() && was.Before != 0 && l.now.Sub(was.Since) < alert.HeardFor:
 			roll[i].Since = was.Before

@@ -174,3 +174,36 @@ func TestSitesWithRulesOfTheirOwnPageOnceForTheirSum(t *testing.T) {
 	s.run(rollCallEvery)
 	s.expect("opened")
 }
+
+// elect has another server lead, after a few seconds in which none does.
+func (s *scene) elect() {
+	s.now, s.watcher = s.now.Add(4*time.Second), &watcher{Desk: s.watcher.Desk}
+}
+
+func TestASitesClocksGoOnFromOneLeaderToTheNext(t *testing.T) {
+	for _, term := range []time.Duration{17 * time.Second, 50 * time.Second} {
+		s := newSites(t)
+		for _, want := range []string{"opened", "opened closed"} {
+			s.probing[0].Online = !s.probing[0].GetOnline()
+			for end := s.now.Add(2*pastUnheard + pastHold); s.now < end; s.elect() {
+				s.run(term)
+			}
+			s.expect(want)
+		}
+	}
+}
+
+func TestASiteThatWasNeverHeardHoldsAnAlertAndRaisesNone(t *testing.T) {
+	s := newSites(t)
+	s.probing[0].Online, s.probing[1].Online, s.probing[1].HeardAt = false, false, nil
+	s.run(pastUnheard)
+	all := s.probing
+	s.probing[0].HeardAt, s.probing = nil, all[1:] // it is restored without its shard, which takes a moment to have it again
+	s.elect()
+	s.run(2 * rollCallEvery)
+	s.probing = all
+	s.run(pastUnheard + pastHold)
+	if summary := s.expect("opened")[0].GetSummary(); !strings.HasPrefix(summary, "Vantage point ams is") {
+		t.Error(summary)
+	}
+}

@@ -75,8 +75,10 @@ var censusOp = newOp("census", func(r *read, _ *struct{}) (*Census, error) {
 	})
 })
 
-// Probing returns, by name, the vantage points that should be: they have been heard at some time, have paths, and are not paused.
+// Probing returns, by name, the vantage points that should be: they have paths, and are not paused.
+// A shard that has lost its data cannot say when it heard them. For a while they count as heard at the loss, so that one that died with it is missed.
 func (s *Service) Probing(ctx context.Context) (vps []*api.VantagePoint, err error) {
+	const missedFor = 10 * time.Minute
 	a := s.begin(ctx)
 	shards := a.shardsOf("")
 	all, err := censusOp.askAll(a, shards, &struct{}{})
@@ -87,7 +89,10 @@ func (s *Service) Probing(ctx context.Context) (vps []*api.VantagePoint, err err
 	s.store.Catalog(func(cat *catalog.State) { rules = cat.Rules() })
 	for i, c := range all {
 		for _, vp := range c.VPs {
-			if vp.Heard != 0 && vp.Paths > vp.Barred && !rules.Pauses(vp.Name) {
+			if lost := s.store.LostAt(shards[i]); vp.Heard == 0 && s.store.Now().Sub(lost) < missedFor {
+				vp.Heard = lost
+			}
+			if vp.Paths > vp.Barred && !rules.Pauses(vp.Name) {
 				vps = append(vps, &api.VantagePoint{
 					Name: string(vp.Name), Shard: uint32(shards[i]), Labels: rules.VPs[vp.Name].Labels,
 					Online: vp.Online, HeardAt: wire.Stamp(vp.Heard), Paths: uint32(vp.Paths - vp.Barred),
