@@ -1116,7 +1116,11 @@ type Recovery struct {
 	// No probe has settled their route yet.
 	Unsure uint32 `protobuf:"varint,3,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// How many paths were read. If that is fewer than all, the rest are estimates. ListUnreturned is exact.
-	Sampled       uint32 `protobuf:"varint,4,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	Sampled uint32 `protobuf:"varint,4,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	// Those of back that no trace of their own shows to be: others' traces speak for them or, inside a tunnel, the IGP's topology.
+	Presumed *uint32 `protobuf:"varint,5,opt,name=presumed,proto3,oneof" json:"presumed,omitempty"`
+	// If traces speak for them: with 95% confidence, no more than this share of the event's paths are away.
+	MostAway      *float64 `protobuf:"fixed64,6,opt,name=most_away,json=mostAway,proto3,oneof" json:"most_away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1179,20 @@ func (x *Recovery) GetUnsure() uint32 {
 func (x *Recovery) GetSampled() uint32 {
 	if x != nil {
 		return x.Sampled
+	}
+	return 0
+}
+
+func (x *Recovery) GetPresumed() uint32 {
+	if x != nil && x.Presumed != nil {
+		return *x.Presumed
+	}
+	return 0
+}
+
+func (x *Recovery) GetMostAway() float64 {
+	if x != nil && x.MostAway != nil {
+		return *x.MostAway
 	}
 	return 0
 }
@@ -3783,12 +3801,17 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\rrtt_before_ms\x18\x02 \x01(\x01R\vrttBeforeMs\x12 \n" +
 	"\frtt_after_ms\x18\x03 \x01(\x01R\n" +
 	"rttAfterMs\x12#\n" +
-	"\rminutes_apart\x18\x04 \x01(\rR\fminutesApart\"d\n" +
+	"\rminutes_apart\x18\x04 \x01(\rR\fminutesApart\"\xc2\x01\n" +
 	"\bRecovery\x12\x12\n" +
 	"\x04back\x18\x01 \x01(\rR\x04back\x12\x12\n" +
 	"\x04away\x18\x02 \x01(\rR\x04away\x12\x16\n" +
 	"\x06unsure\x18\x03 \x01(\rR\x06unsure\x12\x18\n" +
-	"\asampled\x18\x04 \x01(\rR\asampled\"j\n" +
+	"\asampled\x18\x04 \x01(\rR\asampled\x12\x1f\n" +
+	"\bpresumed\x18\x05 \x01(\rH\x00R\bpresumed\x88\x01\x01\x12 \n" +
+	"\tmost_away\x18\x06 \x01(\x01H\x01R\bmostAway\x88\x01\x01B\v\n" +
+	"\t_presumedB\f\n" +
+	"\n" +
+	"_most_away\"j\n" +
 	"\aSuspect\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03asn\x18\x02 \x01(\rR\x03asn\x12\x12\n" +
@@ -4239,6 +4262,7 @@ func file_changewatch_v1_event_proto_init() {
 	file_changewatch_v1_event_proto_msgTypes[1].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[2].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[3].OneofWrappers = []any{}
+	file_changewatch_v1_event_proto_msgTypes[5].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[13].OneofWrappers = []any{}
 	file_changewatch_v1_event_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}

@@ -1728,10 +1728,12 @@ type Aftermath struct {
 	// When they were found to be so many.
 	At    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	Paths uint32                 `protobuf:"varint,2,opt,name=paths,proto3" json:"paths,omitempty"`
-	// The first 20. ListUnreturned gives them all.
+	// The first 20. ListUnreturned gives them all, but for those that are known only by their number.
 	Examples []*PathKey `protobuf:"bytes,3,rep,name=examples,proto3" json:"examples,omitempty"`
 	// How many more it may have moved, which have had no trace since. They are taken to be back because other paths are.
-	Presumed      *uint32 `protobuf:"varint,4,opt,name=presumed,proto3,oneof" json:"presumed,omitempty"`
+	Presumed *uint32 `protobuf:"varint,4,opt,name=presumed,proto3,oneof" json:"presumed,omitempty"`
+	// Why probes cannot tell of some paths, such as "a shard has lost its data".
+	Doubt         *string `protobuf:"bytes,5,opt,name=doubt,proto3,oneof" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1792,6 +1794,13 @@ func (x *Aftermath) GetPresumed() uint32 {
 		return *x.Presumed
 	}
 	return 0
+}
+
+func (x *Aftermath) GetDoubt() string {
+	if x != nil && x.Doubt != nil {
+		return *x.Doubt
+	}
+	return ""
 }
 
 // Replaces a window of the same name, unless that has ended.
@@ -2485,13 +2494,15 @@ const file_changewatch_v1_oncall_proto_rawDesc = "" +
 	"\x0evantage_points\x18\x06 \x03(\tR\rvantagePoints\x12\x1b\n" +
 	"\tevent_ids\x18\a \x03(\x04R\beventIds\x127\n" +
 	"\taftermath\x18\b \x01(\v2\x19.changewatch.v1.AftermathR\taftermath\x12+\n" +
-	"\x11allow_unreachable\x18\t \x01(\bR\x10allowUnreachable\"\xb0\x01\n" +
+	"\x11allow_unreachable\x18\t \x01(\bR\x10allowUnreachable\"\xd5\x01\n" +
 	"\tAftermath\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x14\n" +
 	"\x05paths\x18\x02 \x01(\rR\x05paths\x123\n" +
 	"\bexamples\x18\x03 \x03(\v2\x17.changewatch.v1.PathKeyR\bexamples\x12\x1f\n" +
-	"\bpresumed\x18\x04 \x01(\rH\x00R\bpresumed\x88\x01\x01B\v\n" +
-	"\t_presumed\"u\n" +
+	"\bpresumed\x18\x04 \x01(\rH\x00R\bpresumed\x88\x01\x01\x12\x19\n" +
+	"\x05doubt\x18\x05 \x01(\tH\x01R\x05doubt\x88\x01\x01B\v\n" +
+	"\t_presumedB\b\n" +
+	"\x06_doubt\"u\n" +
 	"\x10SetWindowRequest\x12.\n" +
 	"\x06window\x18\x01 \x01(\v2\x16.changewatch.v1.WindowR\x06window\x121\n" +
 	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\"&\n" +

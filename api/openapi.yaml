@@ -89,13 +89,19 @@ components:
           items:
             $ref: '#/components/schemas/changewatch.v1.PathKey'
           title: examples
-          description: The first 20. ListUnreturned gives them all.
+          description: The first 20. ListUnreturned gives them all, but for those that are known only by their number.
         presumed:
           type:
             - integer
             - "null"
           title: presumed
           description: How many more it may have moved, which have had no trace since. They are taken to be back because other paths are.
+        doubt:
+          type:
+            - string
+            - "null"
+          title: doubt
+          description: Why probes cannot tell of some paths, such as "a shard has lost its data".
       title: Aftermath
       additionalProperties: false
       description: Aftermath is the paths that are not known to be back since a window ended. They are counted again until all are.
@@ -3436,6 +3442,19 @@ components:
           type: integer
           title: sampled
           description: How many paths were read. If that is fewer than all, the rest are estimates. ListUnreturned is exact.
+        presumed:
+          type:
+            - integer
+            - "null"
+          title: presumed
+          description: 'Those of back that no trace of their own shows to be: others'' traces speak for them or, inside a tunnel, the IGP''s topology.'
+        most_away:
+          type:
+            - number
+            - "null"
+          title: most_away
+          format: double
+          description: 'If traces speak for them: with 95% confidence, no more than this share of the event''s paths are away.'
       title: Recovery
       additionalProperties: false
       description: Recovery says whether a closed event's paths came back to the routes that they had before it.

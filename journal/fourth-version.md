@@ -18,3 +18,6 @@ The gates of [version 3](third-version.md) in `Apply` stay, since a log of that 
 |---|---|---|
 | Rules go by [the rounds that hold a path](bugs/restart-changes-which-rounds-hold-a-path.md) | Nothing | Two go by those that may |
 | An import [at a proof's time](bugs/import-at-proof-time-panics.md) is no move | Nothing | It is the new route, but nothing panics |
+| A window's events' sizes, and its hidden links at the start | `Window.Moved`, `Window.Tunnels` | An expired event counts as one path, and a drained link is not noticed |
+| How long a vantage point has been silent | `State.Standings` | Each leader counts anew |
+| Why a window's paths are in doubt, and how many of an event's are presumed back | `Aftermath.doubt`, `Recovery.presumed` and `most_away`. They are optional, so a notice without them keeps its JSON | Unset |

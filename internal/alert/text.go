@@ -134,7 +134,7 @@ func (a *Alert) details() string {
 		lines = append(lines, "Too few paths are still unreachable for: "+strings.Join(ended, ", "))
 	}
 	if d.GetRecovery() != nil {
-		lines = append(lines, "All back: "+show.Back(d.GetRecovery(), tally.GetReported()))
+		lines = append(lines, "All back: "+show.Back(d.GetRecovery(), tally))
 	}
 	if e.GetMaintenance() != "" {
 		lines = append(lines, "Began during maintenance: "+show.Text(e.GetMaintenance()))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/url"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -51,6 +52,18 @@ type Window struct {
 	Settled bool `cbor:"5,keyasint,omitempty"`
 	// Near has, for some events that it does not cover, the suspects that are at its place. It begins at cluster version 3.
 	Near map[uint64][]route.Addr `cbor:"6,keyasint,omitempty"`
+	// Moved has about how many paths each event that it ever covered has moved, for when the event has expired.
+	// It and Tunnels begin at cluster version 4.
+	Moved   map[uint64]uint32 `cbor:"7,keyasint,omitempty"`
+	Tunnels *Tunnels          `cbor:"8,keyasint,omitempty"`
+}
+
+// Tunnels is what the IGP's topology said of a window's hops as it began.
+type Tunnels struct {
+	Hops []route.Addr `cbor:"1,keyasint"`
+	// Links is a checksum of theirs, and Paths how many crossed those unseen.
+	Links uint32 `cbor:"2,keyasint"`
+	Paths uint32 `cbor:"3,keyasint"`
 }
 
 func (w *Window) start() route.Time { return wire.Time(w.Plan.Is.GetStart()) }
@@ -82,7 +95,10 @@ func (s *State) SetWindow(now route.Time, req *api.SetWindowRequest) error {
 		return errors.New("a window needs either an end or a length")
 	}
 	plan.End = cmp.Or(plan.GetEnd(), wire.Stamp(from.Add(req.GetLength().AsDuration())))
-	w := &Window{Plan: Stored[*api.Window]{plan}, Settled: old != nil && old.Settled}
+	w := &Window{Plan: Stored[*api.Window]{plan}}
+	if old != nil && old.start() <= now {
+		w.Settled, w.Moved, w.Tunnels = old.Settled, old.Moved, old.Tunnels
+	}
 	switch {
 	case !windowName.MatchString(plan.GetName()):
 		return errors.New("a window needs a name of up to 128 printable characters")
@@ -179,8 +195,12 @@ func (s *State) unexcused(now route.Time, sight *Sight) []string {
 
 // tag notes the event in the windows that cover it.
 // An event that turns out to reach further than planned leaves its window, and so can raise an alert after all.
+// One that is in sight for another reason, and was not placed, stays as it is.
 func (s *State) tag(sight *Sight, look *Look) {
 	e, now := sight.Event, look.At
+	if reflect.ValueOf(sight.Site).IsZero() {
+		return
+	}
 	for _, w := range s.Windows {
 		if w.Sealed || !w.spans(wire.Time(e.GetBeganAt())) {
 			continue
@@ -199,7 +219,19 @@ func (s *State) tag(sight *Sight, look *Look) {
 		} else if !covers && tagged && e.GetTally().GetReported() > 0 {
 			plan.EventIds = slices.Delete(plan.EventIds, i, i+1)
 		}
-		w.Settled = w.Settled || w.has(e) && Lasted(e, now)
+		if w.Settled = w.Settled || w.has(e) && Lasted(e, now); covers && !look.Mixed {
+			w.noteMoved(e)
+		}
+	}
+}
+
+// noteMoved passes over an open event's slight growth, since each change is a write.
+func (w *Window) noteMoved(e *api.Event) {
+	if paths, known := e.GetTally().GetReported(), w.Moved[e.GetId()]; paths > known+known/8 || paths > known && e.GetClosedAt() != nil {
+		if w.Moved == nil {
+			w.Moved = map[uint64]uint32{}
+		}
+		w.Moved[e.GetId()] = paths
 	}
 }
 

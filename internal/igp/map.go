@@ -2,6 +2,8 @@ package igp
 
 import (
 	"cmp"
+	"fmt"
+	"hash/crc32"
 	"maps"
 	"math"
 	"slices"
@@ -227,6 +229,16 @@ func (m *Map) At(hops []route.Addr) Spot {
 		}
 	}
 	return spot
+}
+
+// Checksum changes when one of a spot's links comes or goes, or its metrics change, or its routers' willingness to carry transit.
+func (m *Map) Checksum(spot Spot) (sum uint32) {
+	for i := range spot {
+		if a := m.arcs[i]; a.left == never {
+			sum += crc32.ChecksumIEEE(fmt.Append(nil, m.link(i), m.routers[a.from].NoTransit, m.routers[a.to].NoTransit))
+		}
+	}
+	return sum
 }
 
 // Named returns a router, or all the links between two, with the hops that show it. The spot is empty if there is no such thing.

@@ -8,7 +8,7 @@ import { DescriptionSchema, EventStatus, type Description, type Event, type Prog
 import { RouteGraph } from "./parts/graph";
 import { ProgressChart } from "./parts/progress";
 import { Routes } from "./parts/routes";
-import { Figures, Headline, Impacts, Ledger, ledgerNote, onlyUnheard, roughly, sampleNote } from "./parts/summary";
+import { bound, Figures, Headline, Impacts, Ledger, ledgerNote, onlyUnheard, roughly, sampleNote } from "./parts/summary";
 import { Card, Table } from "./parts/ui";
 import { Gaps } from "./parts/watched";
 import { RoutersSaid } from "./parts/whose";
@@ -24,8 +24,11 @@ function toll({ paths, effect }: Round): string {
 const lastRound = (e: Event) => e.rounds.at(-1)?.number ?? e.round;
 
 function undoing({ recovery: r, event }: Description): string {
+  const share = (n: number) => percent(n, r!.back + r!.away + r!.unsure);
+  const presumed = r?.presumed ? `, and ${share(r.presumed)} were presumed back${bound(r)}` : "";
+  const lost = event!.tally?.shardsLost ? " That leaves out the paths that were lost with a shard's data." : "";
   const back = r
-    ? ` When this was written, ${percent(r.back, r.back + r.away + r.unsure)} of its paths were known to be back.`
+    ? ` When this was written, ${share(r.back - (r.presumed ?? 0))} of its paths were known to be back${presumed}.${lost}`
     : "";
   return `It is undone${event!.repairUnseen ? ", though no repair was seen at its place" : ""}.${back}`;
 }

@@ -151,6 +151,7 @@ func (m *move) witness(t route.Trail) {
 			m.astray = stay.Route.Last().Answers() && !m.usual.Crosses(stay.Route.Last())
 		case m.cut == nil && m.mayMissRefusal(stay.Route):
 			continue
+		case m.inTunnel():
 		case len(route.Diff(m.usual, stay.Route)) == 0, m.leftBothDetours(t, stay.Route):
 			now = home
 		}
@@ -158,6 +159,11 @@ func (m *move) witness(t route.Trail) {
 			m.seen = append(m.seen, turn{at, now})
 		}
 	}
+}
+
+// inTunnel reports whether the round has the path moved with no change of its hops. No trace can then show it to be home.
+func (m *move) inTunnel() bool {
+	return m.known && m.new.At == 0 && m.new.Route.Equal(m.old.Route)
 }
 
 // leftBothDetours reports whether the round found a path on an earlier detour, and a route is the one from before that.

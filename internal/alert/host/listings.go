@@ -56,6 +56,8 @@ func EachListed(ctx context.Context, list func(context.Context, *api.ListPathsRe
 	}
 }
 
+func OneIn(e *api.Event, size uint32) uint32 { return (e.GetTally().GetReported() + size/2) / size }
+
 // Draw lists a sample that should have about size paths. req.OneIn rests on a count, and a young event may have grown
 // a thousandfold since that was read. So it is raised until the sample is not far too large, and then says what each path stands for.
 func Draw(ctx context.Context, list func(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error), req *api.ListPathsRequest, size uint32) (paths []*api.Path, err error) {
@@ -91,7 +93,7 @@ func RoundsOf(e *api.Event) (rounds []*api.Event) {
 	for _, r := range e.GetRounds() {
 		if r.GetNumber() < e.GetRound() {
 			rounds = append(rounds, &api.Event{
-				Id: e.GetId(), Round: r.GetNumber(), Status: api.EventStatus_EVENT_STATUS_UNDONE, BeganAt: r.GetBeganAt(), ClosedAt: r.GetClosedAt(),
+				Id: e.GetId(), Round: r.GetNumber(), Status: api.EventStatus_EVENT_STATUS_UNDONE, BeganAt: r.GetBeganAt(), ClosedAt: r.GetClosedAt(), FromIgp: e.FromIgp,
 			})
 		}
 	}

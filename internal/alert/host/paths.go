@@ -30,8 +30,13 @@ const MostNamed = 10_000
 
 // EachAsItIs visits those of some paths that are still tracked, each with what is stored of it now.
 func (d *Client) EachAsItIs(ctx context.Context, paths []*api.Path, visit func(p, now *api.Path)) error {
+	return d.EachAsItWas(ctx, paths, 0, visit)
+}
+
+// EachAsItWas is EachAsItIs for a time, unless that is zero.
+func (d *Client) EachAsItWas(ctx context.Context, paths []*api.Path, at route.Time, visit func(p, then *api.Path)) error {
 	for some := range slices.Chunk(paths, MostNamed) {
-		req, byName := &api.ListPathsRequest{Routes: true}, map[Place]*api.Path{}
+		req, byName := &api.ListPathsRequest{Routes: true, At: wire.Stamp(at)}, map[Place]*api.Path{}
 		for _, p := range some {
 			req.Only = append(req.Only, &api.PathKey{VantagePoint: p.GetVantagePoint(), Destination: p.GetDestination()})
 			byName[PlaceOf(p)] = p

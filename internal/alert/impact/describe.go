@@ -128,7 +128,7 @@ func (d *Assessor) draw(ctx context.Context, e *api.Event, filter *api.PathFilte
 	return sample.With(paths, short, req.GetOneIn())
 }
 
-func OneIn(e *api.Event, size uint32) uint32 { return (e.GetTally().GetReported() + size/2) / size }
+func OneIn(e *api.Event, size uint32) uint32 { return host.OneIn(e, size) }
 
 // SampleOf reads round trips only if it is timed, since they are in the paths' histories.
 func (d *Assessor) SampleOf(ctx context.Context, e *api.Event, filter *api.PathFilter, size uint32, timed bool) (digest.Sample, []*api.Path, error) {
@@ -138,7 +138,7 @@ func (d *Assessor) SampleOf(ctx context.Context, e *api.Event, filter *api.PathF
 
 func (d *Assessor) evenSample(ctx context.Context, e *api.Event, filter *api.PathFilter, size uint32, timed bool) (_ digest.Sample, _ []*api.Path, oneIn uint32, _ error) {
 	req := &api.ListPathsRequest{
-		EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Filter: filter, Routes: true, Details: timed, OneIn: OneIn(e, size),
+		EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Filter: filter, Routes: true, Details: timed, OneIn: host.OneIn(e, size),
 	}
 	paths, err := host.Draw(ctx, d.Host.ListPaths, req, size)
 	if err != nil {

@@ -228,7 +228,7 @@ func (d *Assessor) Assess(ctx context.Context, res *api.GetEventResponse, filter
 	}
 	paths = paths[:len(sample.Even())]
 	if e.Effect = d.effectOf(sample, res); e.GetClosedAt() != nil && len(paths) > 0 {
-		if res.Recovery, err = recovery.Estimate(ctx, d.Client, e, paths); err != nil {
+		if res.Recovery, err = recovery.Estimate(ctx, d.Client, e, filter, paths); err != nil {
 			return nil, err
 		}
 	}

@@ -31,14 +31,14 @@ func (h flapped) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api
 func TestALaterRoundHidesNoPathThatAnEarlierLeftBehind(t *testing.T) {
 	for name, w := range map[string]*api.Window{"within the window": {End: wire.Stamp(70)}, "after it": {End: wire.Stamp(30)}} {
 		w.EventIds = []uint64{1}
-		if got, _, err := (&Keeper{Book: &inventory.Book{Client: &host.Client{Host: flapped{}}}}).aftermath(t.Context(), work{Window: w}, func([]*api.Path) {}); err != nil || got.GetPaths() != 3 {
+		if got, _, err := (&Keeper{Book: &inventory.Book{Client: &host.Client{Host: flapped{}}}}).aftermath(t.Context(), &work{Window: w}, func([]*api.Path) {}); err != nil || got.GetPaths() != 3 {
 			t.Errorf("with a second round %s: %v and %v", name, got, err)
 		}
 	}
 }
 
 func TestAWindowCountsThePathsThatAnUndoLeftBehind(t *testing.T) {
-	got, _, err := (&Keeper{Book: &inventory.Book{Client: &host.Client{Host: hosttest.MovedOn{}}}}).aftermath(t.Context(), work{Window: &api.Window{EventIds: []uint64{1}}}, func([]*api.Path) {})
+	got, _, err := (&Keeper{Book: &inventory.Book{Client: &host.Client{Host: hosttest.MovedOn{}}}}).aftermath(t.Context(), &work{Window: &api.Window{EventIds: []uint64{1}}}, func([]*api.Path) {})
 	// The ones with no trace since are not known to be back.
 	if err != nil || got.GetPaths() != 3 || got.GetExamples()[1].GetDestination() != "203.0.113.5" || got.GetExamples()[2].GetDestination() != "203.0.113.6" {
 		t.Errorf("got %v and %v", got, err)

@@ -59,11 +59,11 @@ func (d *Keeper) unreturnedOfWindow(ctx context.Context, req *api.ListUnreturned
 	} else if req.GetPageToken() != "" {
 		return nil, host.Refuse(connect.CodeInvalidArgument, "the page token did not come from this kind of call")
 	}
-	missed, err := d.unseenOf(ctx, w.Plan.Is)
+	done, err := d.survey(ctx, w)
 	if err != nil {
 		return nil, err
 	}
-	err = d.eachUnreturned(ctx, work{Window: w.Plan.Is, unseen: missed}, from, func(p *api.Path) bool {
+	err = d.eachUnreturned(ctx, done, from, func(p *api.Path) bool {
 		if len(res.Paths) == int(cmp.Or(req.GetPageSize(), 1000)) {
 			res.NextPageToken = wire.PlaceOf(p).Token()
 			return false
@@ -74,37 +74,26 @@ func (d *Keeper) unreturnedOfWindow(ctx context.Context, req *api.ListUnreturned
 	return res, err
 }
 
-// work is a window, with what each vantage point may have missed of it.
-type work struct {
-	*api.Window
-	unseen map[string][]*unseen
-	// brief leaves out all but a few of each one's unseen paths.
-	brief bool
-	// presumed, if set, counts the paths of its events that are taken to be back without a trace.
-	presumed *uint32
-}
-
 // eachUnreturned visits the paths that a window's work moved, or may have, and that are not known to be back, from a place on.
 //
 // That an event is still open does not settle it. After 30 minutes a detour becomes the normal route, and the way back
 // is then an event of its own. So each path's route before its first event is compared with its latest.
-func (d *Keeper) eachUnreturned(ctx context.Context, w work, from host.Place, visit func(*api.Path) bool) error {
+func (d *Keeper) eachUnreturned(ctx context.Context, w *work, from host.Place, visit func(*api.Path) bool) error {
 	events, err := d.lasting(ctx, w)
 	if err != nil {
 		return err
 	}
-	for _, vp := range slices.Sorted(maps.Keys(events)) {
+	for _, vp := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(events)), maps.Keys(w.cut))))) {
 		if vp < from.VP {
 			continue
 		}
 		paths, err := d.moved(ctx, w, vp, events[vp])
-		if err == nil {
-			_, err = recovery.Locate(ctx, d.Client, slices.Collect(maps.Values(paths)), nil)
-		}
 		if err != nil {
 			return err
 		}
-		maps.DeleteFunc(paths, func(_ string, p *api.Path) bool { return recovery.SameWay(p.GetOldRoute(), p.GetNewRoute()) })
+		for _, p := range w.cut[vp] {
+			paths[p.GetDestination()] = cmp.Or(paths[p.GetDestination()], p)
+		}
 		for _, u := range w.unseen[vp] {
 			if err := d.addUnseen(ctx, u, w.brief, paths); err != nil {
 				return err
@@ -119,23 +108,24 @@ func (d *Keeper) eachUnreturned(ctx context.Context, w work, from host.Place, vi
 	return nil
 }
 
-// lasting returns, for each vantage point, the rounds of the window's events that may have left paths there on other routes, oldest first.
-func (d *Keeper) lasting(ctx context.Context, w work) (map[string][]*api.Event, error) {
+// lasting returns, for each vantage point, the rounds that began in a window and may have left paths there on other routes, oldest first.
+func (d *Keeper) lasting(ctx context.Context, w *work) (map[string][]*api.Event, error) {
 	events, err := d.AllEvents(ctx, &api.ListEventsRequest{Since: w.GetStart(), Until: w.GetEnd(), MinPaths: 1})
 	if err != nil {
 		return nil, err
 	}
 	events = slices.DeleteFunc(events, func(e *api.Event) bool {
-		_, covered := slices.BinarySearch(w.GetEventIds(), e.GetId())
-		return !covered
+		return !w.covers(e.GetId()) && w.ever[e.GetId()] == 0 && (e.GetBackground() || w.through == "")
 	})
 	byVP := map[string][]*api.Event{}
 	for _, e := range allRounds(events) {
 		if wire.Time(e.GetBeganAt()) < wire.Time(w.GetStart()) || w.precedes(e) {
 			continue
 		}
-		names, err := d.VantagePointsOf(ctx, e)
-		if err != nil {
+		names, err := d.vantagePointsOf(ctx, w, e)
+		if connect.CodeOf(err) == connect.CodeNotFound && w.pruned {
+			w.expire(e.GetId())
+		} else if err != nil {
 			return nil, err
 		}
 		for _, vp := range names {
@@ -145,9 +135,20 @@ func (d *Keeper) lasting(ctx context.Context, w work) (map[string][]*api.Event, 
 	return byVP, d.addLate(ctx, w, byVP)
 }
 
+// vantagePointsOf returns none for a round that was never the window's, and has no path through its hops.
+func (d *Keeper) vantagePointsOf(ctx context.Context, w *work, e *api.Event) ([]string, error) {
+	if !w.covers(e.GetId()) && w.ever[e.GetId()] == 0 {
+		res, err := d.Host.CountPaths(ctx, &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Through: w.through})
+		if res.GetPaths() == 0 {
+			return nil, err
+		}
+	}
+	return d.VantagePointsOf(ctx, e)
+}
+
 // addLate adds the vantage points that missed a window's end, with the rounds that they found as they caught up.
 // Those are dated after the window, and page like any other, but may well be its work.
-func (d *Keeper) addLate(ctx context.Context, w work, byVP map[string][]*api.Event) error {
+func (d *Keeper) addLate(ctx context.Context, w *work, byVP map[string][]*api.Event) error {
 	for vp, its := range w.unseen {
 		// What it has found since counts, whoever vouches.
 		if its = slices.DeleteFunc(slices.Clone(its), func(u *unseen) bool { return u.lasting && u.paths == 0 }); len(its) == 0 {
@@ -165,7 +166,7 @@ func (d *Keeper) addLate(ctx context.Context, w work, byVP map[string][]*api.Eve
 	return nil
 }
 
-func (w work) precedes(e *api.Event) bool {
+func (w *work) precedes(e *api.Event) bool {
 	return w.GetEnd() != nil && wire.Time(e.GetBeganAt()) >= wire.Time(w.GetEnd())
 }
 
@@ -178,17 +179,26 @@ func allRounds(events []*api.Event) (rounds []*api.Event) {
 	return rounds
 }
 
-// moved returns a vantage point's paths by destination, each with the old route of its first event and the new of its last.
-func (d *Keeper) moved(ctx context.Context, w work, vp string, events []*api.Event) (map[string]*api.Path, error) {
-	paths, presumed := map[string]*api.Path{}, map[string]bool{}
+// moved returns those of a vantage point's paths that are not known to be back from some rounds, by destination.
+// Each has the old route of its first round, and its latest.
+func (d *Keeper) moved(ctx context.Context, w *work, vp string, events []*api.Event) (map[string]*api.Path, error) {
+	paths, hidden, presumed := map[string]*api.Path{}, map[string]*api.Path{}, map[string]bool{}
 	for _, e := range events {
 		req := &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Filter: &api.PathFilter{VantagePoint: vp}, Routes: true}
+		// An event that reaches further than the work may still have some of the work's paths.
+		wider := !w.precedes(e) && !w.covers(e.GetId())
 		if w.precedes(e) {
 			req.Through = w.unseen[vp][0].through
+		} else if wider && w.ever[e.GetId()] == 0 {
+			req.Through = w.through
 		}
 		var its []*api.Path
-		err := d.EachPath(ctx, req, func(p *api.Path) { its = append(its, p) })
-		if err == nil && recovery.UndoneAt(e) != 0 {
+		err := d.EachPath(ctx, req, func(p *api.Path) {
+			if !wider || e.GetFromIgp() || w.left(vp, host.HopsOf(p.GetOldRoute()), host.HopsOf(p.GetNewRoute())) {
+				its = append(its, p)
+			}
+		})
+		if err == nil && (recovery.UndoneAt(e) != 0 || e.GetFromIgp()) {
 			var found map[*api.Path]recovery.Whereabouts
 			found, err = d.afterWork(ctx, e, req, its, w.unseen[vp])
 			its = slices.DeleteFunc(its, func(p *api.Path) bool {
@@ -202,6 +212,13 @@ func (d *Keeper) moved(ctx context.Context, w work, vp string, events []*api.Eve
 		if err != nil {
 			return nil, err
 		}
+		if e.GetFromIgp() {
+			w.doubt(inTunnel)
+			for _, p := range its {
+				hidden[p.GetDestination()] = p
+			}
+			continue
+		}
 		for _, p := range its {
 			if first := paths[p.GetDestination()]; first != nil {
 				p.OldRoute = first.GetOldRoute()
@@ -210,11 +227,14 @@ func (d *Keeper) moved(ctx context.Context, w work, vp string, events []*api.Eve
 		}
 	}
 	for dest, is := range presumed {
-		if is && paths[dest] == nil && w.presumed != nil {
-			*w.presumed++
+		if is && paths[dest] == nil && hidden[dest] == nil {
+			w.presumed++
 		}
 	}
-	return paths, nil
+	_, err := recovery.Locate(ctx, d.Client, slices.Collect(maps.Values(paths)), nil)
+	maps.DeleteFunc(paths, func(_ string, p *api.Path) bool { return recovery.SameWay(p.GetOldRoute(), p.GetNewRoute()) })
+	maps.Copy(hidden, paths)
+	return hidden, err
 }
 
 // afterWork finds which of the paths that a request lists are back from an event.
@@ -262,7 +282,7 @@ func (d *Keeper) unreturnedOfEvent(ctx context.Context, req *api.ListUnreturnedR
 		if err != nil {
 			return nil, err
 		}
-		found, err := recovery.AfterEvent(ctx, d.Client, e, page.GetPaths())
+		found, err := recovery.Among(ctx, d.Client, e, page.GetPaths())
 		page.Paths = slices.DeleteFunc(page.Paths, func(p *api.Path) bool { return found[p].IsBack() })
 		for _, p := range page.Paths {
 			p.Current = new(found[p] == recovery.Away)

@@ -50,7 +50,7 @@ func (longWork) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.Li
 
 func TestPathsAreBackOnlyOnTheirRoutesFromBeforeTheWork(t *testing.T) {
 	var got []string
-	err := (&Keeper{Book: &inventory.Book{Client: &host.Client{Host: longWork{}}}}).eachUnreturned(t.Context(), work{Window: &api.Window{EventIds: []uint64{1, 2}}}, host.Place{}, func(p *api.Path) bool {
+	err := (&Keeper{Book: &inventory.Book{Client: &host.Client{Host: longWork{}}}}).eachUnreturned(t.Context(), &work{Window: &api.Window{EventIds: []uint64{1, 2}}}, host.Place{}, func(p *api.Path) bool {
 		got = append(got, p.Destination)
 		return true
 	})

@@ -50,6 +50,8 @@ type unseen struct {
 	presumed uint32
 	// tracked says that some of it has not been removed since.
 	tracked bool
+	// lost says that their routes from before the work are, so that no trace can ever show them to be back.
+	lost bool
 }
 
 func (u *unseen) request() *api.ListPathsRequest {
@@ -71,7 +73,7 @@ func (d *Keeper) unseenOf(ctx context.Context, w *api.Window) (map[string][]*uns
 	inv, now, err := d.ReadInventory(ctx)
 	start, end := wire.Time(w.GetStart()), min(wire.Time(w.GetEnd()), now)
 	if err != nil || end <= start {
-		return nil, err
+		return map[string][]*unseen{}, err
 	}
 	lapses, err := d.Host.Lapses(ctx, nil, surelyBefore(start)-1)
 	if err != nil {
@@ -290,12 +292,12 @@ func (d *Keeper) addUnseen(ctx context.Context, u *unseen, brief bool, paths map
 		return nil
 	}
 	req := u.request()
-	req.Routes = true
+	req.Routes = !u.lost
 	return host.EachListed(ctx, d.among(u.own, nil).ListPaths, req, func(p *api.Path) { add(inDoubt(p)) })
 }
 
 // presumedUnseen counts the unwatched paths for which others have spoken.
-func (w work) presumedUnseen() (paths uint32) {
+func (w *work) presumedUnseen() (paths uint32) {
 	for _, its := range w.unseen {
 		for _, u := range its {
 			paths += u.presumed
@@ -305,7 +307,7 @@ func (w work) presumedUnseen() (paths uint32) {
 }
 
 // inDoubt counts a vantage point's paths that wait to be watched again, or for enough of them to be traced.
-func (w work) inDoubt(vp string) (paths uint32) {
+func (w *work) inDoubt(vp string) (paths uint32) {
 	for _, u := range w.unseen[vp] {
 		paths += u.paths
 	}

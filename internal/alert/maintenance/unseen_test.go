@@ -37,7 +37,7 @@ func (h halfBlind) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api
 
 func TestTracesOfWatchedPathsDoNotBringUnwatchedOnesBack(t *testing.T) {
 	keeper := &Keeper{Book: &inventory.Book{Client: &host.Client{Host: halfBlind{}}}}
-	w := work{Window: &api.Window{EventIds: []uint64{1}}, unseen: map[string][]*unseen{"ams": {{vp: "ams", own: &watched.Own{Lasting: true}, lasting: true}}}}
+	w := &work{Window: &api.Window{EventIds: []uint64{1}}, unseen: map[string][]*unseen{"ams": {{vp: "ams", own: &watched.Own{Lasting: true}, lasting: true}}}}
 	if got, _, err := keeper.aftermath(t.Context(), w, func([]*api.Path) {}); err != nil || got.GetPaths() != 15 || got.GetPresumed() != 5 {
 		t.Errorf("%d are not back and %d presumed so: %v", got.GetPaths(), got.GetPresumed(), err)
 	}

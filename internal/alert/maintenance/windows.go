@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -109,16 +110,17 @@ func (r *Keeper) Step(ctx context.Context) error {
 	var failures error
 	for _, w := range state.Windows {
 		name, began := w.Plan.Is.GetName(), time.Now()
+		failures = errors.Join(failures, r.noteTunnels(ctx, w, now))
 		if due[name] = r.due[name]; !w.Sealed || w.AllBack() || began.Before(due[name]) {
 			continue
 		}
 		first := w.Plan.Is.GetAftermath() == nil
-		missed, err := r.unseenOf(ctx, w.Plan.Is)
+		done, err := r.survey(ctx, w)
 		if err != nil {
 			failures = errors.Join(failures, err)
 			continue
 		}
-		for _, its := range missed {
+		for _, its := range done.unseen {
 			for i, u := range its {
 				wanted := u.needed
 				if len(wanted) == 0 {
@@ -127,7 +129,8 @@ func (r *Keeper) Step(ctx context.Context) error {
 				r.Summons.Call(fmt.Sprint("window ", name, " unseen ", i), wanted, summons.Most)
 			}
 		}
-		aftermath, awaited, err := r.aftermath(ctx, work{Window: w.Plan.Is, unseen: missed, brief: true}, func(unprobed []*api.Path) {
+		done.brief = true
+		aftermath, awaited, err := r.aftermath(ctx, done, func(unprobed []*api.Path) {
 			if _, ends := w.Alarm(); first || now < ends {
 				r.Summons.Call("window "+name, unprobed, summons.Most)
 			}
@@ -155,7 +158,7 @@ func (r *Keeper) Step(ctx context.Context) error {
 }
 
 // aftermath hands those that await a trace to summon, a vantage point's at a time. It also returns how many of the paths are only awaited.
-func (d *Keeper) aftermath(ctx context.Context, w work, summon func([]*api.Path)) (_ *api.Aftermath, awaited uint32, _ error) {
+func (d *Keeper) aftermath(ctx context.Context, w *work, summon func([]*api.Path)) (_ *api.Aftermath, awaited uint32, _ error) {
 	const examples = 20
 	out, visited, waiting := &api.Aftermath{}, map[string]uint32{}, map[string]uint32{}
 	var unprobed []*api.Path
@@ -166,7 +169,6 @@ func (d *Keeper) aftermath(ctx context.Context, w work, summon func([]*api.Path)
 		}
 	}
 	defer flush("")
-	w.presumed = new(w.presumedUnseen())
 	err := d.eachUnreturned(ctx, w, host.Place{}, func(p *api.Path) bool {
 		if flush(p.GetVantagePoint()); p.Current != nil && !p.GetCurrent() {
 			unprobed = append(unprobed, p)
@@ -185,8 +187,11 @@ func (d *Keeper) aftermath(ctx context.Context, w work, summon func([]*api.Path)
 	for _, paths := range waiting {
 		awaited += paths
 	}
-	if *w.presumed > 0 {
-		out.Presumed = w.presumed
+	if out.Paths = max(out.GetPaths(), w.least); w.presumed > 0 {
+		out.Presumed = new(w.presumed)
+	}
+	if len(w.doubts) > 0 && !d.Host.Mixed() {
+		out.Doubt = new(strings.Join(w.doubts, "; "))
 	}
 	return out, awaited, err
 }

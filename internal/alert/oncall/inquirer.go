@@ -40,7 +40,7 @@ func (q *inquirer) step(ctx context.Context) error {
 	maps.DeleteFunc(q.asked, func(_ string, again route.Time) bool { return again <= now })
 	for _, e := range events {
 		asker := fmt.Sprint("event ", e.GetId(), " round ", e.GetRound())
-		if recovery.UndoneAt(e) == 0 || q.asked[asker] != 0 {
+		if recovery.UndoneAt(e) == 0 || e.GetFromIgp() || q.asked[asker] != 0 {
 			continue
 		}
 		q.asked[asker] = now.Add(describeEvery)

@@ -1,4 +1,4 @@
-// Package recovery says which of the paths that an event moved are back.
+// Package recovery says which of the paths that an event moved are back. journal/proof-of-return.md has the reasons.
 package recovery
 
 import (
@@ -8,10 +8,12 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/plan/audit"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
@@ -32,7 +34,7 @@ const (
 func (w Whereabouts) IsBack() bool { return w == Back || w == Presumed }
 
 // Locate compares paths' old routes with those they have now, which become their new routes where they are known.
-// round may be nil. It leaves out those with no old route, and those no longer tracked. Those that it presumes must pass withhold.
+// round may be nil. It leaves out those with no old route, and those no longer tracked. Those that it presumes must pass a jury.
 func Locate(ctx context.Context, d *host.Client, paths []*api.Path, round *api.Event) (map[*api.Path]Whereabouts, error) {
 	found := map[*api.Path]Whereabouts{}
 	err := d.EachAsItIs(ctx, paths, func(p, now *api.Path) {
@@ -41,8 +43,10 @@ func Locate(ctx context.Context, d *host.Client, paths []*api.Path, round *api.E
 		case p.GetOldRoute() == nil:
 		case over != 0 && measured <= over && (!home || measured <= LastSign(round, p)):
 			found[p] = Untraced(round, p, now)
+		case over != 0 && now.GetImported(): // only our own probes are proof
+			found[p] = Unprobed
 		// While its event lasts, the stored route of a path that was never traced is still the old one.
-		case over == 0 && (!now.GetCurrent() || measured <= wire.TracedAt(p.GetOldRoute())),
+		case over == 0 && (!now.GetCurrent() || now.GetImported() || measured <= wire.TracedAt(p.GetOldRoute())),
 			digest.FadesAtBreak(host.HopsOf(p.GetOldRoute()), host.HopsOf(p.GetNewRoute()), host.HopsOf(now.GetRoute())):
 			found[p] = unsure
 		case home:
@@ -62,29 +66,6 @@ func Untraced(round *api.Event, then, now *api.Path) Whereabouts {
 		return Presumed
 	}
 	return Unprobed
-}
-
-// LeastWitnesses is how many traced paths of a vantage point may speak for its others.
-const LeastWitnesses = 32
-
-// Withhold leaves paths presumed back only where enough of their vantage point's were traced, and only in the share that those are back.
-func Withhold(paths []*api.Path, found map[*api.Path]Whereabouts) {
-	traced, gone, owed := map[string]int{}, map[string]int{}, map[string]int{}
-	for _, p := range paths {
-		if found[p] == Away {
-			gone[p.GetVantagePoint()]++
-		}
-		if found[p] == Away || found[p] == Back {
-			traced[p.GetVantagePoint()]++
-		}
-	}
-	for _, p := range paths {
-		if vp := p.GetVantagePoint(); found[p] == Presumed {
-			if owed[vp] += gone[vp]; traced[vp] < LeastWitnesses || owed[vp] >= traced[vp] {
-				found[p], owed[vp] = Unprobed, owed[vp]-traced[vp]
-			}
-		}
-	}
 }
 
 func SameWay(a, b *api.Route) bool {
@@ -108,8 +89,49 @@ func UndoneAt(e *api.Event) route.Time {
 // historiesAtOnce is how many paths' histories are read side by side.
 const historiesAtOnce = 16
 
-// AfterEvent is locate for one event's paths. One that came back counts as back, whatever has moved it since.
+// AfterEvent says which of a round's paths are back. One that came back counts as back, whatever has moved it since.
+// The paths speak for each other, so they must be all of their vantage points', or an even draw. Others go to Among.
 func AfterEvent(ctx context.Context, d *host.Client, e *api.Event, paths []*api.Path) (map[*api.Path]Whereabouts, error) {
+	return judge(ctx, d, e, paths, func(found map[*api.Path]Whereabouts) (jury, error) { return juryOf(paths, found), nil })
+}
+
+// Among is AfterEvent for any of a round's paths. The round's own sample speaks for them, so no path's answer depends on the others that are asked about.
+func Among(ctx context.Context, d *host.Client, e *api.Event, paths []*api.Path) (map[*api.Path]Whereabouts, error) {
+	return judge(ctx, d, e, paths, func(found map[*api.Path]Whereabouts) (jury, error) {
+		return convene(ctx, d, e, slices.DeleteFunc(slices.Clone(paths), func(p *api.Path) bool { return found[p] != Presumed }))
+	})
+}
+
+func judge(ctx context.Context, d *host.Client, e *api.Event, paths []*api.Path, call func(map[*api.Path]Whereabouts) (jury, error)) (map[*api.Path]Whereabouts, error) {
+	if e.GetFromIgp() {
+		return inTunnel(e, paths), nil
+	}
+	found, err := byOwnTraces(ctx, d, e, paths)
+	if err != nil {
+		return nil, err
+	}
+	j, err := call(found)
+	j.withhold(paths, found)
+	for _, p := range paths {
+		if found[p] == Away && !p.GetCurrent() {
+			found[p] = unsure // it may have been traced in a later fault, which is over too
+		}
+	}
+	return found, err
+}
+
+// inTunnel judges the paths of a round that the IGP's topology gave. They show their old hops on either way, so only the topology can tell.
+func inTunnel(e *api.Event, paths []*api.Path) map[*api.Path]Whereabouts {
+	where := map[api.EventStatus]Whereabouts{api.EventStatus_EVENT_STATUS_OPEN: Away, api.EventStatus_EVENT_STATUS_UNDONE: Presumed}[e.GetStatus()]
+	found := make(map[*api.Path]Whereabouts, len(paths))
+	for _, p := range paths {
+		found[p] = where
+	}
+	return found
+}
+
+// byOwnTraces judges each path alone.
+func byOwnTraces(ctx context.Context, d *host.Client, e *api.Event, paths []*api.Path) (map[*api.Path]Whereabouts, error) {
 	detours := make([]*api.Route, len(paths))
 	for i, p := range paths {
 		detours[i] = p.GetNewRoute()
@@ -145,7 +167,7 @@ func AfterEvent(ctx context.Context, d *host.Client, e *api.Event, paths []*api.
 			}
 			for _, c := range h.GetChanges() {
 				switch {
-				case wire.Time(c.GetRoute().GetMeasuredAt()) < wire.Time(e.GetBeganAt()):
+				case wire.Time(c.GetRoute().GetMeasuredAt()) < wire.Time(e.GetBeganAt()), c.GetImported():
 				case !showsReturn(c, p.GetOldRoute(), UndoneAt(e)) || was[i] == Back:
 				case c.GetEventId() == e.GetId() && SameWay(c.GetPrevious(), p.GetOldRoute()) && wire.Time(c.GetPrevious().GetMeasuredAt()) <= UndoneAt(e):
 					// It is the event's own move, which was traced only after the undo.
@@ -165,12 +187,6 @@ func AfterEvent(ctx context.Context, d *host.Client, e *api.Event, paths []*api.
 	for i, p := range paths {
 		if found[p] == Away {
 			found[p] = was[i]
-		}
-	}
-	Withhold(paths, found)
-	for _, p := range paths {
-		if found[p] == Away && !p.GetCurrent() {
-			found[p] = unsure // it may have been traced in a later fault, which is over too
 		}
 	}
 	return found, err
@@ -223,9 +239,13 @@ func showsReturn(c *api.Change, old *api.Route, over route.Time) bool {
 	return over != 0 && wire.Time(c.GetRoute().GetMeasuredAt()) > over && c.GetFate() == api.Fate_FATE_IN_EVENT
 }
 
-// Estimate scales what became of a sample of an event's paths to all of them.
-func Estimate(ctx context.Context, d *host.Client, e *api.Event, sample []*api.Path) (*api.Recovery, error) {
-	found, err := AfterEvent(ctx, d, e, sample)
+// Estimate scales what became of a sample of an event's paths to all that pass its filter.
+func Estimate(ctx context.Context, d *host.Client, e *api.Event, filter *api.PathFilter, sample []*api.Path) (*api.Recovery, error) {
+	ask := AfterEvent
+	if proto.Size(filter) > 0 {
+		ask = Among
+	}
+	found, err := ask(ctx, d, e, sample)
 	var counts [Presumed + 1]uint64
 	for _, p := range sample {
 		counts[found[p]]++
@@ -236,7 +256,12 @@ func Estimate(ctx context.Context, d *host.Client, e *api.Event, sample []*api.P
 	}
 	r := &api.Recovery{Sampled: uint32(len(sample)) - uint32(counts[Presumed]), Away: scale(counts[Away])}
 	r.Unsure = scale(counts[Away]+counts[unsure]+counts[Unprobed]) - r.Away
-	r.Back = paths - r.Away - r.Unsure
+	if r.Back = paths - r.Away - r.Unsure; counts[Presumed] > 0 && !d.Host.Mixed() {
+		r.Presumed = new(min(scale(counts[Presumed]), r.GetBack()))
+		if traced := int(counts[Back] + counts[Away]); traced >= LeastWitnesses {
+			r.MostAway = new(audit.MostMissed(traced, int(counts[Away])))
+		}
+	}
 	return r, err
 }
 

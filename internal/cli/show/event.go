@@ -169,7 +169,7 @@ func Event(w io.Writer, r *api.GetEventResponse) {
 		t.row("Closed", When(e.GetClosedAt()))
 	}
 	if r.GetRecovery() != nil {
-		t.row("All back", Back(r.GetRecovery(), tally.GetReported()))
+		t.row("All back", Back(r.GetRecovery(), tally))
 	}
 	heading := "Rounds"
 	for _, round := range Rounds(e, len(e.GetRounds())) {

@@ -3,6 +3,7 @@ package show
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -164,8 +165,9 @@ func GivenUp(e *api.Event) bool {
 func lasted(e *api.Event) time.Duration { return e.GetClosedAt().AsTime().Sub(e.GetBeganAt().AsTime()) }
 
 // Back says whether everything came back after an event that moved so many paths.
-func Back(r *api.Recovery, paths uint32) string {
-	if r.GetAway()+r.GetUnsure() == 0 {
+func Back(r *api.Recovery, t *api.Tally) string {
+	paths, lost := t.GetReported(), either(t.GetShardsLost() > 0, "; the rest were lost with a shard's data", "")
+	if r.GetAway()+r.GetUnsure()+r.GetPresumed() == 0 && lost == "" {
 		if r.GetSampled() < paths {
 			return fmt.Sprintf("probably: all of a sample of %s came back", Count(r.GetSampled(), "path"))
 		}
@@ -178,11 +180,21 @@ func Back(r *api.Recovery, paths uint32) string {
 		return estimate(n, r.GetSampled(), paths) + " " + what
 	}
 	verdict := "no"
-	if r.GetAway() == 0 {
+	switch {
+	case r.GetAway() > 0:
+	case lost != "":
+		verdict = "not known"
+	case r.GetUnsure() > 0:
 		verdict = "not known yet"
+	default:
+		verdict = "probably"
 	}
-	return fmt.Sprintf("%s: of %s, %s", verdict, Count(paths, "path"),
-		join(", ", count(r.GetBack(), "came back"), count(r.GetAway(), "on other routes"), count(r.GetUnsure(), "not confirmed either way")))
+	presumed := "presumed back"
+	if r.MostAway != nil {
+		presumed += fmt.Sprintf(" (at most %.0f%% are away, with 95%% confidence)", math.Ceil(100*r.GetMostAway()))
+	}
+	return fmt.Sprintf("%s: of %s, %s%s", verdict, Count(paths, "path"), join(", ", count(r.GetBack()-r.GetPresumed(), "came back"),
+		count(r.GetPresumed(), presumed), count(r.GetAway(), "on other routes"), count(r.GetUnsure(), "not confirmed either way")), lost)
 }
 
 // Rounds gives the start and end of an event's latest few rounds, a line for each. It is empty unless the event flapped.

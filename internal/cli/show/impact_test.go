@@ -57,7 +57,7 @@ func TestEveryCauseHasWords(t *testing.T) {
 
 func TestASampleDoesNotSayThatAllAreBack(t *testing.T) {
 	for sampled, want := range map[uint32]string{739: "probably:", 1200: "yes:"} {
-		if got := Back(&api.Recovery{Back: 1200, Sampled: sampled}, 1200); !strings.HasPrefix(got, want) {
+		if got := Back(&api.Recovery{Back: 1200, Sampled: sampled}, &api.Tally{Reported: 1200}); !strings.HasPrefix(got, want) {
 			t.Errorf("with %d read: %s", sampled, got)
 		}
 	}

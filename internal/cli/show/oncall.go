@@ -65,11 +65,12 @@ func alertRows(list *api.ListAlertsResponse) (rows []alertRow) {
 // Aftermath says in a line how a window ended.
 func Aftermath(w *api.Window) string {
 	head := fmt.Sprintf("Maintenance %q has ended after %s: ", w.GetName(), Count(len(w.GetEventIds()), "event"))
+	why := w.GetAftermath().GetDoubt()
 	if n := w.GetAftermath().GetPaths(); n > 0 {
-		return head + Count(n, "path") + " not known to be back"
+		return head + Count(n, "path") + " not known to be back" + either(why == "", "", " ("+why+")")
 	}
 	if n := w.GetAftermath().GetPresumed(); n > 0 {
-		return head + "no path is known to be away; not traced since, and presumed back: " + Number(n)
+		return head + "no path is known to be away; " + cmp.Or(why, "not traced since") + ", and presumed back: " + Number(n)
 	}
 	return head + "every path is back"
 }

@@ -212,7 +212,7 @@ export function Figures({ d, hrefOf }: { d: Description; hrefOf?: (state: string
       <Stat label={e.closedAt ? "Lasted" : "Open for"} hint={`${period(e)} UTC`}>
         {lasted(e, d.asOf)}
       </Stat>
-      {d.recovery && <CameBack recovery={d.recovery} href={hrefOf?.("unreturned")} />}
+      {d.recovery && <CameBack recovery={d.recovery} lost={tally.shardsLost > 0} href={hrefOf?.("unreturned")} />}
       <Stat label="Verified" hint={`${number(verified(e))} by a probe, ${number(tally.reported - verified(e))} inferred`}>
         {percent(verified(e), tally.reported)}
       </Stat>
@@ -243,13 +243,28 @@ function Found({ tally: { audit, completeness, missing }, within }: { tally: Tal
   );
 }
 
-function CameBack({ recovery: r, href }: { recovery: Recovery; href?: string }) {
+/** What the presumption of a recovery is worth, if traces bound it. */
+export const bound = (r: Recovery) =>
+  r.mostAway === undefined ? "" : ` (at most ${Math.ceil(100 * r.mostAway)}% are away, with 95% confidence)`;
+
+function CameBack({ recovery: r, lost, href }: { recovery: Recovery; lost: boolean; href?: string }) {
   const paths = r.back + r.away + r.unsure;
   const some = (n: number, what: string) => n > 0 && `${roughly(r.sampled < paths, n)} ${what}`;
-  const rest = [some(r.away, "on another route"), some(r.unsure, "not checked yet")].filter(Boolean).join(", ");
+  const rest = [
+    some(r.presumed ?? 0, `of them presumed back${bound(r)}`),
+    some(r.away, "on another route"),
+    some(r.unsure, "not checked yet"),
+    lost && "others lost with a shard's data",
+  ]
+    .filter(Boolean)
+    .join(", ");
   const all = r.sampled < paths ? "every sampled path" : "every path";
   return (
-    <Stat label="Came back" tone={r.away ? "bad" : r.unsure ? "warn" : "good"} hint={<Maybe href={href}>{rest || all}</Maybe>}>
+    <Stat
+      label="Came back"
+      tone={r.away ? "bad" : r.unsure || lost ? "warn" : "good"}
+      hint={<Maybe href={href}>{rest || all}</Maybe>}
+    >
       {percent(r.back, paths)}
     </Stat>
   );

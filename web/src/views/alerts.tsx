@@ -107,7 +107,8 @@ function NotBack({ w, closed }: { w: Window; closed?: boolean }) {
 }
 
 function WindowState({ w, asOf }: { w: Window; asOf?: Timestamp }) {
-  if (w.aftermath?.paths) return <Badge tone="warn">{count(w.aftermath.paths, "path")} not known to be back</Badge>;
+  const why = w.aftermath?.doubt ? ` (${w.aftermath.doubt})` : "";
+  if (w.aftermath?.paths) return <Badge tone="warn">{`${count(w.aftermath.paths, "path")} not known to be back${why}`}</Badge>;
   if (w.aftermath?.presumed)
     return <Badge tone="info">none known to be away, {count(w.aftermath.presumed, "path")} presumed back</Badge>;
   if (w.aftermath) return <Badge tone="good">every path came back</Badge>;
