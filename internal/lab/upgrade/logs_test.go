@@ -85,7 +85,7 @@ func TestEachReleasesLogsApplyToTheSameRows(t *testing.T) {
 		packer := must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression)))
 		must(0, os.WriteFile(recordingFile(lastRelease), packer.EncodeAll(must(codec.Marshal(r)), nil), 0o644))
 	}
-	for _, release := range []string{"acafab4", "9aff3125"} {
+	for _, release := range []string{"acafab4", "9aff3125", lastRelease} {
 		t.Run(release, func(t *testing.T) {
 			var r recording
 			must(0, codec.Unmarshal(must(zstd.DecodeTo(nil, must(os.ReadFile(recordingFile(release))))), &r))
