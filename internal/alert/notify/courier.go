@@ -31,8 +31,8 @@ type webhookCourier struct {
 	failing    map[string]errand
 	complained time.Time
 	resume     *time.Time
-	// noting keeps the senders from spoiling each other's writes.
-	noting sync.Mutex
+	// noting keeps the senders from spoiling each other's writes. A wait at a lock would stop the lab's virtual time.
+	noting chan struct{}
 }
 
 // errand is an attempt at all that is waiting about one subject.
@@ -46,7 +46,7 @@ type errand struct {
 func (d *Dispatcher) newWebhookCourier(to *Receiver) *webhookCourier {
 	key := [2]string{to.Name, to.Webhook}
 	resume, _ := d.resumes.LoadOrStore(key, new(time.Time))
-	return &webhookCourier{Dispatcher: d, to: to, resume: resume.(*time.Time), done: make(chan errand, mostAtOnce), busy: map[string]bool{}, failing: map[string]errand{}}
+	return &webhookCourier{Dispatcher: d, to: to, resume: resume.(*time.Time), noting: make(chan struct{}, 1), done: make(chan errand, mostAtOnce), busy: map[string]bool{}, failing: map[string]errand{}}
 }
 
 func subjectOf(n *api.Notice) string {
@@ -127,8 +127,8 @@ func (c *webhookCourier) send(ctx context.Context, state *alert.State, notices [
 }
 
 func (c *webhookCourier) note(ctx context.Context, edit func(route.Time, *alert.State)) error {
-	c.noting.Lock()
-	defer c.noting.Unlock()
+	c.noting <- struct{}{}
+	defer func() { <-c.noting }()
 	_, err := c.ChangeAlerts(ctx, func(now route.Time, s *alert.State) error {
 		edit(now, s)
 		return nil

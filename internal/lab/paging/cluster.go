@@ -172,5 +172,6 @@ func (c *cluster) wait() error {
 	if c.Client != nil {
 		c.Close()
 	}
+	time.Sleep(time.Minute) // virtual time stops when the test returns, so the last sleepers must wake first
 	return c.failure
 }

@@ -161,7 +161,7 @@ func (j *judge) pages(f Fault) {
 	}
 	deadline := span.From + pageWithin + crashCosts*j.crashesIn(span)
 	told := slices.DeleteFunc(slices.Clone(j.Notices), func(n *api.Notice) bool { return !j.about(n, f) })
-	pages := slices.DeleteFunc(slices.Clone(told), func(n *api.Notice) bool { return !isPage(n) })
+	pages := slices.DeleteFunc(slices.Clone(j.Notices), func(n *api.Notice) bool { return !j.pagesFor(n, f, told) })
 	if len(j.until(pages, deadline)) == 0 {
 		j.note(Missed, "no page for the %s at %d by %v", f.Kind, f.At, deadline)
 		return
@@ -187,6 +187,15 @@ func (j *judge) pages(f Fault) {
 	}
 }
 
+// pagesFor reports whether a notice is a page for a fault. A large outage may first page by the rule on events, and be told of in an update.
+func (j *judge) pagesFor(n *api.Notice, f Fault, told []*api.Notice) bool {
+	if !isPage(n) || j.about(n, f) {
+		return isPage(n)
+	}
+	return slices.ContainsFunc(told, func(later *api.Notice) bool { return later.GetAlert().GetId() == n.GetAlert().GetId() }) && j.near(n, f) &&
+		!slices.ContainsFunc(j.Faults, func(other Fault) bool { return (other.Kind != f.Kind || other.At != f.At) && j.about(n, other) })
+}
+
 // near reports whether a fault, with no excuse, can account for a notice at its time.
 func (j *judge) near(n *api.Notice, f Fault) bool {
 	span, due := unplanned(f)
@@ -201,9 +210,9 @@ func (j *judge) place(f Fault, n *api.Notice) {
 		Routes: {borderAt(c.Border), c.edge()}, Site: {c.edge(), c.inner()}, Hosts: {c.inner()},
 	}[f.Kind]
 	cause := n.GetAlert().GetDescription().GetEvent().GetCause()
-	// The last end is where the paths no longer get to, or are stopped. The first may be a router that every path shares.
+	// A link is right if it leads to one of those routers, or begins at the last that answers.
 	if ends := cause.GetEnds(); len(ends) > 0 && slices.Contains(right, j.routers[ends[len(ends)-1].GetAddress()]) ||
-		len(ends) > 0 && f.Kind != Reroute && j.routers[ends[0].GetAddress()] == f.lastRouter(0, c) {
+		len(ends) > 0 && j.routers[ends[0].GetAddress()] == f.lastRouter(0, c) {
 		return
 	}
 	withdrawn := f.Stop == route.Unreachable && f.Code == 0 // the route may have been lost anywhere beyond the router that refuses
