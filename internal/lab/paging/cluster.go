@@ -1,9 +1,11 @@
 package paging
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -24,7 +26,10 @@ import (
 	"changewatch.dev/changewatch/internal/server/link"
 )
 
-const budget = 100
+const (
+	budget   = 100
+	downtime = 15 * time.Second
+)
 
 // cluster is servers and probers that reach each other in memory, since virtual time stands still while a socket is read.
 type cluster struct {
@@ -33,6 +38,7 @@ type cluster struct {
 	log       *slog.Logger
 	addresses []string
 	alerts    alert.Config
+	restores  int
 	running   sync.WaitGroup
 
 	mu      sync.Mutex
@@ -57,10 +63,7 @@ func newCluster(ctx context.Context, dir string, servers int, alerts alert.Confi
 	for i := range servers {
 		c.addresses = append(c.addresses, fmt.Sprint("127.0.0.1:", i+1))
 	}
-	for _, address := range c.addresses {
-		err = errors.Join(err, c.start(ctx, address))
-	}
-	if err == nil {
+	if err = c.startAll(ctx); err == nil {
 		c.Client, err = client.New(c.addresses, client.Options{Dial: c.dialer(nil)})
 	}
 	return c, err
@@ -87,13 +90,24 @@ func (c *cluster) dialer(from *member) link.DialFunc {
 	}
 }
 
+func (c *cluster) config(address string) server.Config {
+	return server.Config{
+		Dir: filepath.Join(c.dir, fmt.Sprint(address, "-", c.restores)), Listen: address, Peers: slices.Clone(c.addresses),
+		Shards: sites, Budget: budget, Alerts: c.alerts, Log: c.log.With("server", address),
+	}
+}
+
+func (c *cluster) startAll(ctx context.Context) (err error) {
+	for _, address := range c.addresses {
+		err = errors.Join(err, c.start(ctx, address))
+	}
+	return err
+}
+
 func (c *cluster) start(ctx context.Context, address string) (err error) {
-	m, born := &member{Listener: bufconn.Listen(32 << 10), address: address}, time.Now()
-	m.Server, err = server.Open(server.Config{
-		Dir: filepath.Join(c.dir, address), Listener: m, Peers: slices.Clone(c.addresses), Shards: sites, Budget: budget, Alerts: c.alerts,
-		Dial: c.dialer(m), Uptime: func() time.Duration { return time.Since(born) }, Log: c.log.With("server", address),
-	})
-	if err != nil {
+	m, born, cfg := &member{Listener: bufconn.Listen(32 << 10), address: address}, time.Now(), c.config(address)
+	cfg.Listener, cfg.Dial, cfg.Uptime = m, c.dialer(m), func() time.Duration { return time.Since(born) }
+	if m.Server, err = server.Open(cfg); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -131,6 +145,27 @@ func (c *cluster) crash() string {
 	}
 	m.stop()
 	return m.address
+}
+
+// restore replaces all servers by those of a backup.
+func (c *cluster) restore(ctx context.Context) error {
+	var backup bytes.Buffer
+	err := c.TakeBackup(ctx, true, func(write func(io.Writer) error) error {
+		backup.Reset()
+		return write(&backup)
+	})
+	if err != nil {
+		return err
+	}
+	for range c.addresses {
+		c.crash()
+	}
+	time.Sleep(downtime)
+	c.restores++
+	if err := server.Restore(c.config(c.addresses[0]), &backup); err != nil {
+		return err
+	}
+	return c.startAll(ctx)
 }
 
 func (c *cluster) up() (all []*member) {

@@ -146,7 +146,7 @@ func unplanned(f Fault) (Span, bool) {
 
 func (j *judge) crashesIn(s Span) (n time.Duration) {
 	for _, u := range j.Upsets {
-		if u.Act == Crash && u.At > s.From-crashCosts && u.At < s.To {
+		if (u.Act == Crash || u.Act == Restore) && u.At > s.From-crashCosts && u.At < s.To {
 			n++
 		}
 	}

@@ -188,8 +188,10 @@ func (p *play) upset(ctx context.Context, act Act) error {
 	switch act {
 	case Crash:
 		address := p.crash()
-		time.Sleep(15 * time.Second)
+		time.Sleep(downtime)
 		return p.start(ctx, address)
+	case Restore:
+		return p.restore(ctx)
 	case ImportTruth:
 		return p.importRoutes(ctx, p.Faults[0].concerns, p.elapsed()-5*time.Second, time.Now().Add(-5*time.Second))
 	case ImportStale:

@@ -86,6 +86,7 @@ type Act string
 // The imports are of the paths of the first fault.
 const (
 	Crash       Act = "crash"        // the catalog's leader is gone for 15 s
+	Restore     Act = "restore"      // all servers are lost just after a backup, and it is restored 15 s later
 	ImportTruth Act = "import-truth" // another tool's traces of five seconds ago
 	ImportStale Act = "import-stale" // healthy routes, dated now, as those of a text file are
 	RenameRules Act = "rename-rules"
@@ -162,7 +163,7 @@ func Draw(seed uint64) *Story {
 		}
 	}
 	for range d.IntN(3) {
-		act := pick(d, Crash, Crash, ImportTruth, ImportTruth, ImportStale, RenameRules, AddWebhook, Remove)
+		act := pick(d, Crash, Restore, ImportTruth, ImportTruth, ImportStale, RenameRules, AddWebhook, Remove)
 		s.Upsets = append(s.Upsets, Upset{act, pick(d, s.Faults...).whole().From + pick(d, d.seconds(0, 15), d.seconds(15, 90))})
 	}
 	slices.SortFunc(s.Upsets, func(a, b Upset) int { return cmp.Compare(a.At, b.At) })
