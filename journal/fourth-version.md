@@ -21,3 +21,4 @@ The gates of [version 3](third-version.md) in `Apply` stay, since a log of that 
 | A window's events' sizes, and its hidden links at the start | `Window.Moved`, `Window.Tunnels` | An expired event counts as one path, and a drained link is not noticed |
 | How long a vantage point has been silent | `State.Standings` | Each leader counts anew |
 | Why a window's paths are in doubt, and how many of an event's are presumed back | `Aftermath.doubt`, `Recovery.presumed` and `most_away`. They are optional, so a notice without them keeps its JSON | Unset |
+| A shard's followers [take the leader's rows](one-descent.md) | `Descent` in a checkpoint's record, and `Descents` in a report | Replicas that differ stay so |

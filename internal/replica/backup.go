@@ -159,6 +159,9 @@ func (g *Group) stillHere(ctx context.Context) (*still, error) {
 	}
 	g.RLock()
 	defer g.RUnlock()
+	if g.Receded() {
+		return nil, errors.New("its copy here is being replaced: try again")
+	}
 	rows, applied := g.applier.State()
 	view := g.node.disk.View()
 	return &still{func(w io.Writer) error { return rows.Backup(w, view, applied) }, sync.OnceFunc(view.Close)}, nil

@@ -32,6 +32,8 @@ type list struct {
 	rows  kv.Reader
 	// applying is held to keep entries from being applied.
 	applying *sync.RWMutex
+	// stray is written with the next entry, as by a bug that makes replicas differ.
+	stray atomic.Pointer[string]
 }
 
 func (l *list) Load(rows kv.Reader) error {
@@ -46,6 +48,9 @@ func (l *list) Apply(entry []byte, rows kv.Writer) (any, error) {
 	word, _, _ := strings.Cut(string(entry[:min(len(entry), 100)]), " ")
 	l.words = append(l.words, word)
 	rows.Set([]byte("entry "+word), entry)
+	if stray := l.stray.Swap(nil); stray != nil {
+		rows.Set([]byte("stray"), []byte(*stray))
+	}
 	return len(l.words), nil
 }
 
@@ -67,6 +72,7 @@ type cluster struct {
 	t        testing.TB
 	shards   int
 	replicas int
+	version  int // the latest that servers follow as they start, unless it is zero
 	limits   core.Limits
 	peers    map[string]string
 	disks    map[string]vfs.FS
@@ -154,7 +160,7 @@ func (s severable) Read(p []byte) (int, error) {
 func (c *cluster) config(name string) replica.Config {
 	return replica.Config{
 		Dir: c.dir + "/" + name, Name: name, Peers: maps.Clone(c.peers), Shards: c.shards, Replicas: c.replicas,
-		FS: c.disks[name], Limits: c.limits, Log: slog.New(slog.DiscardHandler),
+		FS: c.disks[name], Limits: c.limits, LatestVersion: c.version, Log: slog.New(slog.DiscardHandler),
 		Client: &http.Client{Transport: &http.Transport{Protocols: cleartext(), HTTP2: replica.HTTP2()}},
 	}
 }

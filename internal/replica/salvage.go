@@ -103,10 +103,12 @@ func (s *salvage) choose(id GroupID) (best *candidate, faults error) {
 			faults = errors.Join(faults, fmt.Errorf("%s: %w", from.dir, err))
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *candidate) int {
+	latestFirst := func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(b.Last.Term, a.Last.Term), cmp.Compare(b.Last.Index, a.Last.Index))
-	})
-	for _, c := range all {
+	}
+	slices.SortStableFunc(all, latestFirst)
+	for untried := slices.Clone(all); len(untried) > 0; untried = untried[1:] {
+		c := untried[0]
 		c.donors = slices.DeleteFunc(slices.Clone(all), func(other *candidate) bool { return !c.mayBorrow(other) })
 		c.behind = slices.ContainsFunc(s.used, func(from *survivor) bool {
 			committed, _ := store.ReadCommitted(from.view, id) // a record that cannot be read shows nothing
@@ -122,6 +124,10 @@ func (s *salvage) choose(id GroupID) (best *candidate, faults error) {
 			return c, faults
 		}
 		faults = errors.Join(faults, fmt.Errorf("%s: %w", c.dir, err))
+		if fatal, ok := errors.AsType[*store.FatalEntry](err); ok { // what came before it takes its turn
+			c.Last, untried = fatal.Before, append(untried, c)
+			slices.SortStableFunc(untried[1:], latestFirst)
+		}
 	}
 	return nil, faults
 }

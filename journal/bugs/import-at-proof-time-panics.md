@@ -12,3 +12,6 @@ In the next round `findProof` looked for the change that led there, found none, 
 So a log of release 0.5.0 that ends in the fatal entry now applies. Where that release did not panic, version 3 still applies as it did.
 
 **Test.** `TestAnImportAtTheTimeOfAProofIsNoMove`, at both versions. [The random stories](../one-log-one-state.md) panic there on 9 seeds of 600 in release 0.5.0.
+
+**For the next such bug,** `salvage` stops a log just before an entry that panics, says so, and prefers a directory that can apply more. A server that panics has acknowledged nothing from there on.
+`TestASalvageKeepsAllThatCameBeforeAFatalEntry` shows it. A server still stops at such an entry: going on from half of one could give wrong answers for good.

@@ -40,6 +40,8 @@ const (
 	Restarts Workload = "restarts"
 	// Upgrades is Plain on servers that are given new releases, and sometimes old ones again.
 	Upgrades Workload = "upgrades"
+	// Descents is Plain on a cluster that comes to the fourth version, at which each shard's replicas must take one leader's rows.
+	Descents Workload = "descents"
 	// Growth is Plain, and ProductGrowth is Product, on a cluster that is given more shards.
 	Growth        Workload = "growth"
 	ProductGrowth Workload = "newcomers"
@@ -119,6 +121,8 @@ type sim struct {
 	storm                         storm
 	// newest is the cluster version of the latest release, and version the latest that has been logged.
 	newest, version int
+	// foundedAtThird says that its shards must come to be of one descent.
+	foundedAtThird bool
 	// suspended holds the planners that are in the middle of a call.
 	suspended map[*office]func()
 }
@@ -145,6 +149,8 @@ func Run(w Workload, seed uint64, story io.Writer) (result Result) {
 		s.cycle()
 	case Upgrades:
 		s.rollOut()
+	case Descents:
+		s.rollToFourth()
 	case Growth, ProductGrowth:
 		s.expand()
 	case Busy:
@@ -226,7 +232,7 @@ func (s *sim) unready() string {
 			return fmt.Sprintf("%+v", status)
 		}
 	}
-	return ""
+	return s.mixedDescents()
 }
 
 // auditReplicas reads every copy of every group, and checks it against all that was acknowledged.

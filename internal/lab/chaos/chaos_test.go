@@ -21,10 +21,10 @@ var (
 )
 
 // usual is how many seeds of each workload run by default.
-var usual = map[Workload]uint64{Plain: 100, Product: 24, Members: 30, Losses: 20, Busy: 20, Restarts: 20, Upgrades: 20, Growth: 20, ProductGrowth: 12}
+var usual = map[Workload]uint64{Plain: 100, Product: 24, Members: 30, Losses: 20, Busy: 20, Restarts: 20, Upgrades: 20, Descents: 20, Growth: 20, ProductGrowth: 12}
 
 func TestSeeds(t *testing.T) {
-	for _, w := range []Workload{Plain, Product, Members, Losses, Busy, Restarts, Upgrades, Growth, ProductGrowth} {
+	for _, w := range []Workload{Plain, Product, Members, Losses, Busy, Restarts, Upgrades, Descents, Growth, ProductGrowth} {
 		t.Run(string(w), func(t *testing.T) {
 			if *oneSeed != 0 {
 				if result := Run(w, *oneSeed, os.Stdout); len(result.Broken) > 0 {
@@ -84,7 +84,7 @@ func runSeeds(t *testing.T, w Workload, count uint64) map[string]int {
 }
 
 func TestASeedReplays(t *testing.T) {
-	for _, w := range []Workload{Plain, Product, Members, Losses, Busy, Restarts, Upgrades, Growth, ProductGrowth} {
+	for _, w := range []Workload{Plain, Product, Members, Losses, Busy, Restarts, Upgrades, Descents, Growth, ProductGrowth} {
 		for seed := range uint64(4) {
 			var story strings.Builder
 			if first, again := Run(w, seed, nil), Run(w, seed, &story); first.Digest != again.Digest || !maps.Equal(first.Counts, again.Counts) {

@@ -1,9 +1,13 @@
 package chaos
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/replica/roster"
+	"changewatch.dev/changewatch/internal/replica/store"
 )
 
 // rollOut founds a cluster that is given one release after another, while some servers are put back on the one before.
@@ -13,6 +17,34 @@ func (s *sim) rollOut() {
 	s.rage()
 	s.storm.faults = append(s.storm.faults, s.upgrade, s.upgrade, s.rollBack, s.rollBack)
 	s.after(&s.storm.process, s.upTo(stormLasts/4), s.upgrade)
+}
+
+// rollToFourth founds a cluster at the third version, and upgrades it early in the storm.
+func (s *sim) rollToFourth() {
+	s.newest, s.foundedAtThird, s.replicas = roster.ThirdVersion, true, pick(s, 0, 3)
+	s.found(pick(s, 3, 3, 5))
+	s.runFor(3 * time.Second)
+	s.rage()
+	s.after(&s.storm.process, s.upTo(stormLasts/4), s.upgrade)
+}
+
+// mixedDescents names a shard whose replicas have yet to take one leader's rows, or returns "".
+func (s *sim) mixedDescents() string {
+	for id := roster.Catalog + 1; s.foundedAtThird && int(id) <= s.shards; id++ {
+		var descents []uint64
+		for _, server := range s.members() {
+			record, err := store.ReadReplica(server.disk, id)
+			check(err)
+			saved, err := store.Rows{Group: id, Generation: record.Generation}.ReadCheckpoint(server.disk)
+			if check(err); server.life.node.Hosts(id) && server.life.node.Genesis().Roster.Version < roster.FourthVersion {
+				descents = append(descents, cmp.Or(saved, &store.Checkpoint{}).Descent)
+			}
+		}
+		if slices.Contains(descents, 0) || len(slices.Compact(descents)) > 1 {
+			return fmt.Sprintf("the replicas of %v are of the descents %v", id, descents)
+		}
+	}
+	return ""
 }
 
 // upgrade restarts each server in turn on a new release. Sometimes one goes back just as the cluster takes up its version.

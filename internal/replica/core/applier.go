@@ -23,6 +23,7 @@ type Task struct {
 	size       int // of the checkpoint, once written
 	load       *store.Rows
 	at         store.Position // of the rows to load
+	upTo       uint64         // the entry to bring them to
 
 	then func()
 }
@@ -77,7 +78,9 @@ func (a *Applier) State() (store.Rows, store.Position) { return *a.rows, a.appli
 func (a *Applier) Run(t *Task) (rest func() error, err error) {
 	switch {
 	case t.load != nil:
-		err = a.load(*t.load, t.at)
+		if err = a.load(*t.load, t.at); err == nil {
+			err = a.reapply(t.upTo)
+		}
 	case t.checkpoint != nil:
 		rest = a.checkpoint(t)
 	case t.lead != nil:
@@ -105,6 +108,25 @@ func (a *Applier) load(rows store.Rows, at store.Position) error {
 	}
 	a.rows, a.applied, a.reached = &rows, at, max(a.reached, a.applied.Index)
 	return batch.Commit(false)
+}
+
+// reapply reads entries from the disk. It stops short if a snapshot has replaced them, since that is loaded next.
+func (a *Applier) reapply(upTo uint64) error {
+	const atOnce = 64
+	for a.applied.Index < upTo {
+		var entries []*pb.Entry
+		err := store.ScanEntries(a.Disk, a.rows.Group, a.applied.Index+1, min(a.applied.Index+atOnce, upTo)+1, func(e *pb.Entry) bool {
+			entries = append(entries, e)
+			return true
+		})
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = a.apply(entries[i], nil)
+		}
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+	}
+	return nil
 }
 
 // apply does not sync the rows: after a crash the entry is applied again.

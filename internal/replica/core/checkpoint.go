@@ -25,6 +25,7 @@ type checkpoints struct {
 	grown   int // bytes of log since
 	wanted  bool
 	running bool
+	descent uint64 // of the next
 	// uncompacted lists the checkpoints whose entries are still in the log, oldest first.
 	uncompacted []datedIndex
 }
@@ -35,7 +36,7 @@ type datedIndex struct {
 }
 
 func (c *checkpoints) reset(latest store.Checkpoint, now int) {
-	c.latest, c.at, c.grown = latest, now, 0
+	c.latest, c.at, c.grown, c.descent = latest, now, 0, latest.Descent
 	c.uncompacted = []datedIndex{{latest.At.Index, now}}
 }
 
@@ -44,13 +45,16 @@ func (g *group) tickCheckpoints() {
 	// Groups take turns, so that they do not all write at once.
 	period := limits.CheckpointTicks + limits.CheckpointTicks*int(g.id)/len(g.node.groups)/2
 	due := c.wanted || c.grown >= max(limits.CheckpointBytes, c.size) || now-c.at >= period
-	if due && !c.running && g.loading == 0 && g.handed > c.latest.At.Index {
+	if due && !c.running && g.loading == 0 && (g.handed > c.latest.At.Index || c.descent != c.latest.Descent) {
 		g.checkpoint()
 	}
 	if len(c.uncompacted) == 0 {
 		return
 	}
 	oldest := c.uncompacted[0]
+	if now-oldest.at < copyKeeps*limits.CheckpointTicks && g.awaitsCopy() {
+		return
+	}
 	if age := now - oldest.at; age >= max(limits.KeepTicks*slowFollowerKeeps, leastFetchTicks) || age >= limits.KeepTicks && !g.fetching(oldest.index) {
 		c.uncompacted = c.uncompacted[1:]
 		g.compact(oldest.index - 1) // a leader needs the last entry to probe its followers
@@ -59,7 +63,7 @@ func (g *group) tickCheckpoints() {
 
 func (g *group) checkpoint() {
 	c, rows := &g.checkpoints, g.rows()
-	task := &Task{checkpoint: &store.Checkpoint{At: g.log.at(g.handed), Members: g.members}}
+	task := &Task{checkpoint: &store.Checkpoint{At: g.log.at(g.handed), Members: g.members, Descent: c.descent}}
 	c.running, c.wanted, c.grown = true, false, 0
 	g.task(task, func() {
 		c.running = false
@@ -120,6 +124,7 @@ func (n *Node) SnapshotSent(packet *Packet, ok bool) {
 	}
 	g := n.groups[packet.Messages[0].Group]
 	g.stir()
+	g.copySent(packet.To)
 	g.raft.ReportSnapshot(packet.To, status)
 }
 
@@ -149,7 +154,7 @@ func (n *Node) ReceiveSnapshot(packet *Packet, rows store.Rows, c store.Checkpoi
 			Type: pb.MsgSnap.Enum(), From: m.From, To: m.To, Term: m.Term,
 			Snapshot: &pb.Snapshot{Metadata: metadata(c), Data: store.Encode(staged{rows.Generation, c})},
 		})
-		if g.drain(); g.rows() == rows {
+		if g.drain(); g.rows() == rows || g.keepCopy(rows, c) {
 			return
 		}
 	}
@@ -189,10 +194,13 @@ func (g *group) replace(generation store.Generation, c store.Checkpoint) {
 	})
 }
 
-func (g *group) load(rows store.Rows, at store.Position) {
+func (g *group) load(rows store.Rows, at store.Position) { g.loadUpTo(rows, at, at.Index) }
+
+// loadUpTo also applies entries that have been handed to the applier before.
+func (g *group) loadUpTo(rows store.Rows, at store.Position, index uint64) {
 	g.loading++
-	g.task(&Task{load: &rows, at: at}, func() {
+	g.task(&Task{load: &rows, at: at, upTo: index}, func() {
 		g.loading--
-		g.setApplied(at.Index)
+		g.setApplied(index)
 	})
 }

@@ -50,6 +50,7 @@ type group struct {
 
 	reads        reads
 	checkpoints  checkpoints
+	arrived      *arrivedCopy
 	neededAt     uint64 // the newest configuration under which a message was sent here
 	knownSince   int
 	knownAtStart uint64 // the index of the configuration that the disk had
@@ -136,6 +137,7 @@ func (g *group) tick() {
 		}
 		g.dropIfGone()
 		g.resumeAfterLoss()
+		g.tickDescent()
 	}
 	if g.node.now%witnessEvery == 0 {
 		g.storeCommitted()

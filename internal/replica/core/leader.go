@@ -34,6 +34,7 @@ type leadership struct {
 	heirless int    // ticks for which it has been the last that must go, with nobody fit to take over
 	changeAt uint64 // the index of the last change of members or roster proposed
 	handover *handover
+	marking  marking
 }
 
 type follower struct {
@@ -45,6 +46,7 @@ type follower struct {
 	lapBegan int
 	// follows means that it is there, and that its laps are short enough for it to vote.
 	follows bool
+	copying
 }
 
 type handover struct {

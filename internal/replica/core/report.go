@@ -34,6 +34,8 @@ type Report struct {
 	EarlierRuns []uint64 `cbor:"10,keyasint,omitempty"`
 	// Hears lists the servers that it has lately heard from, whether or not it knows them to be removed.
 	Hears []roster.ID `cbor:"11,keyasint,omitempty"`
+	// Descents has that of each group's latest checkpoint, unless it is zero.
+	Descents map[roster.Group]uint64 `cbor:"12,keyasint,omitempty"`
 }
 
 // GroupReport is a server's account of one group.
@@ -64,9 +66,13 @@ type Proposed struct {
 func (n *Node) report() *Report {
 	n.drain()
 	r := &Report{Groups: make([]GroupReport, len(n.groups)), Invites: n.invited, WriteTicks: n.writeTicks(), LatestVersion: n.cfg.LatestVersion, Hears: n.heardLately()}
+	r.Descents = map[roster.Group]uint64{}
 	for i, g := range n.groups {
 		r.Groups[i] = g.report()
 		r.Busy = r.Busy || g.phase() == CatchingUp
+		if g.descent() != 0 {
+			r.Descents[g.id] = g.descent()
+		}
 		if g.torn() {
 			r.Torn = append(r.Torn, g.id)
 		}

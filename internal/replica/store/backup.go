@@ -110,7 +110,7 @@ func Restore(from io.Reader, disk Disk, g roster.Group, members *roster.Members)
 		return fmt.Errorf("found %v where %v should be", header.Group, g)
 	}
 	base := Position{Term: header.Term + restoredTerms, Index: Origin.Index + 1}
-	if err := (Rows{Group: g}).receive(from, disk, Checkpoint{base, members}); err != nil {
+	if err := (Rows{Group: g}).receive(from, disk, Checkpoint{At: base, Members: members}); err != nil {
 		return err
 	}
 	for last := base.Index; ; last++ {

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
-	"math"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -54,20 +54,42 @@ func (r *Remains) Backup(w io.Writer, more ...[]byte) error {
 	return r.rows.Backup(w, r.view, r.Last, more...)
 }
 
-// Replay brings a machine to the state that Backup writes, and changes no row.
+// FatalEntry is an entry at which a machine panicked. A server that does so has acknowledged nothing from there on.
+type FatalEntry struct {
+	// Before is the entry before it.
+	Before Position
+	Cause  any
+}
+
+func (f *FatalEntry) Error() string {
+	return fmt.Sprintf("a bug keeps entry %d from being applied, so the log is of use only up to there: %v", f.Before.Index+1, f.Cause)
+}
+
+// Replay brings a machine to the state that Backup writes, and changes no row. Its error may be a FatalEntry.
 func (r *Remains) Replay(m kv.Machine) error {
 	next, err := r.rows.firstUnsaved(r.view)
 	if err != nil {
 		return err
 	}
-	failed := m.Load(r.rows.Reader(r.view))
-	err = ScanEntries(r.view, r.rows.Group, next, math.MaxUint64, func(e *pb.Entry) bool {
+	failed, before := m.Load(r.rows.Reader(r.view)), Position{Term: r.Saved.Term, Index: next - 1}
+	err = ScanEntries(r.view, r.rows.Group, next, r.Last.Index+1, func(e *pb.Entry) bool {
 		if failed == nil && ForMachine(e) {
-			_, failed = m.Apply(e.GetData(), discard{})
+			failed = tryEntry(m, e, before)
 		}
+		before = Position{e.GetTerm(), e.GetIndex()}
 		return failed == nil
 	})
 	return errors.Join(err, failed)
+}
+
+func tryEntry(m kv.Machine, e *pb.Entry, before Position) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = &FatalEntry{before, cause}
+		}
+	}()
+	_, err = m.Apply(e.GetData(), discard{})
+	return err
 }
 
 type discard struct{}

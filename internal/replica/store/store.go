@@ -133,6 +133,8 @@ type Replica struct {
 type Checkpoint struct {
 	At      Position        `cbor:"1,keyasint"`
 	Members *roster.Members `cbor:"2,keyasint"`
+	// Descent is the same at replicas whose rows stem from one leader's. It is zero before the fourth cluster version, and in a cluster that began at that.
+	Descent uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 var serverKey = []byte{'n'}
