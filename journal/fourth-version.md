@@ -22,3 +22,4 @@ The gates of [version 3](third-version.md) in `Apply` stay, since a log of that 
 | How long a vantage point has been silent | `State.Standings` | Each leader counts anew |
 | Why a window's paths are in doubt, and how many of an event's are presumed back | `Aftermath.doubt`, `Recovery.presumed` and `most_away`. They are optional, so a notice without them keeps its JSON | Unset |
 | A shard's followers [take the leader's rows](one-descent.md) | `Descent` in a checkpoint's record, and `Descents` in a report | Replicas that differ stay so |
+| An [imported return](bugs/imported-return-as-new-route.md) is no move | Nothing | It may be the new route |

@@ -39,7 +39,6 @@ var issues = map[string]show{
 	"shift-on-detour-unseen":       goTest("internal/plan", "TestAShiftOnADetourIsAlwaysShown"),
 	"two-holes-one-event":          goTest("internal/plan", "TestHolesOnTwoBranchesOfOneASAreTwoEvents"),
 	"used-hop-taken-for-failed":    goTest("internal/plan", "TestASiteThatIsStillInUseNeverPassesForFailed"),
-	"imported-return-as-move":      goTest("internal/store/shard", "TestAnImportedReturnIsNotTheNewRouteOfADetoursFailure"),
 	"import-revises-first-release": goTest("internal/store/shard", "TestALateImportChangesNoClosedRoundOfTheFirstFormat"),
 	"repair-unwatched-for-days":    goTest("internal/plan", "TestAFailureThatWasMendedWhileItsOnlyProberWasAwayForDaysIsUndone"),
 	"partial-repair-new-event":     goTest("internal/plan", "TestThePathsThatAPartialRepairLeavesAwayAreNoNewEvent"),

@@ -1,7 +1,5 @@
 # An imported return was given as the new route of a detour's failure
 
-**Not fixed.** It is the known issue `imported-return-as-move`.
-
 **Found by** an independent model, which imported true routes all through a run with faults. It showed in one of 2,508 event routes at `164734bd`. One of 3,337 at `a28d8692` was probably the same.
 
 **How it showed.** A link failed at 62 s, its detour failed at 83 s, and both were mended at 104 s. The second event gave one path the first detour as its old route, which is right.
@@ -12,5 +10,6 @@ But its new route was the path's home, dated 114 s. That looks like old and new 
 
 **Test.** `TestAnImportedReturnIsNotTheNewRouteOfADetoursFailure`.
 
-**A way to fix it.** [The patch](imported-return-as-new-route.patch) passes over such an import too. The test and the shard's others pass with it, and nothing else was run.
-By reading, it misses a first detour that was itself imported. And a path that truly went home when its detour failed would have no measured new route until it is traced.
+**Fix.** From cluster version 4, `importsReturn` passes over such an import too. [The first patch](imported-return-as-new-route.patch) missed a first detour that was itself imported, so this also goes back over imported legs.
+
+**What it costs.** If a path truly went home when its detour failed, and an import was the first to show that, its new route in the second event is predicted and not measured.

@@ -95,7 +95,7 @@ var exposedOp = newOp("exposed", func(r *read, q *exposedQuestion) (*[]uint64, e
 	return &counts, nil
 })
 
-// exposed goes by the branches that paths take today. Those that a round has moved are read from before it while it is open, and are back afterwards.
+// exposed goes by the branches that paths take today. Those that a round has moved are read from before it, wherever they are now.
 func (c *chooser) exposed(s *shard.State, vp *shard.VantagePoint) (_ *roaring.Bitmap, err error) {
 	l := c.closed
 	if l == nil && roundOf(c.ExposedBy).keptBy(s) == nil {
@@ -111,13 +111,9 @@ func (c *chooser) exposed(s *shard.State, vp *shard.VantagePoint) (_ *roaring.Bi
 		return nil, err
 	}
 	moved := account.In(ledger.Changed, ledger.InferredChanged)
-	var before []route.Route
-	for d := range evenly(moved, routesForBranches) {
-		r, _ := vp.Routes.Route(d, nil)
-		if !l.Closed {
-			r = s.Before(l, vp, d)
-		}
-		before = append(before, r)
+	before, err := s.RoutesBefore(l, vp, slices.Collect(evenly(moved, routesForBranches)))
+	if err != nil {
+		return nil, err
 	}
 	var faults []branch.Fault
 	for _, lead := range c.ExposedBy.Leads {

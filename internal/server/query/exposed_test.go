@@ -10,6 +10,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/cli/show"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
@@ -42,6 +43,16 @@ func TestThePathsOnTheOtherBranchAreExposedAndTheirCustomersAreTold(t *testing.T
 		check("afterwards")
 		later := must(s.ListEvents(t.Context(), &api.ListEventsRequest{Since: atSecond(30), Filter: &api.PathFilter{Prefix: dest(11).String()}}))
 		want(t, "exposures in a later span", len(later.GetWatched().GetExposures()), 0)
+		w.pass(time.Hour)
+		for vp := range vps {
+			var again []route.Record
+			for i := 0; i < dests; i += 2 {
+				again = append(again, route.Record{VP: vpName(vp), Dest: dest(i), Trace: route.Trace{Route: via(bypass, i), At: w.now}})
+			}
+			w.do(vp, shard.Entry{Records: again})
+		}
+		w.pass(time.Second)
+		check("while its paths are away again")
 	})
 }
 

@@ -94,6 +94,17 @@ func (c course) mayBeReturn(old, i int) bool {
 	return false
 }
 
+// importsReturn is mayBeReturn for another tool's trace, on which triage never rules.
+func (l *EventLedger) importsReturn(c course, old, i int) bool {
+	loose := c[i].how == imported && c[i].event == 0 && l.shard.Follows(roster.FourthVersion)
+	for j := old; j > 0 && loose && (c[j].event != 0 || c[j].how != changed); j-- {
+		if c[j].how.differs() && alike(c[j-1].route, c[i].route) {
+			return true
+		}
+	}
+	return false
+}
+
 // oldLeg returns the index of the route that a path had before the round.
 func (l *EventLedger) oldLeg(c course, p proof) int {
 	if p.before != 0 {
@@ -161,6 +172,7 @@ func (l *EventLedger) newLeg(c course, old int, p proof) int {
 			return found // a later event took it on from this round's detour
 		case g.undone && unmoved, l.provedBy(g, p), g.how == changed && g.fate == Undo && g.closed == 0 && unmoved && p.shows(g, c[old].route):
 			found = j
+		case l.importsReturn(c, old, j):
 		case l.importsMove(c, j):
 			found = j
 		case g.how.foreign():
@@ -412,4 +424,18 @@ func (l *EventLedger) reclaim(c course) (changed bool) {
 func (s *State) Before(l *EventLedger, vp *VantagePoint, d routeset.Dest) route.Route {
 	c := vp.course(d)
 	return c[l.oldLeg(c, l.account(vp).proof(d))].route
+}
+
+// RoutesBefore is Before for paths that are in order, in a round that may have closed. Where that kept no route, it gives the stored one.
+func (s *State) RoutesBefore(l *EventLedger, vp *VantagePoint, dests []routeset.Dest) (routes []route.Route, err error) {
+	for _, d := range dests {
+		r, _ := vp.Routes.Route(d, nil)
+		if !l.Closed {
+			r = s.Before(l, vp, d)
+		} else if !l.format1 && err == nil {
+			err = s.moves(l, vp, []routeset.Dest{d}, func(_ routeset.Dest, m move) { r = m.old.Route })
+		}
+		routes = append(routes, r)
+	}
+	return routes, err
 }
