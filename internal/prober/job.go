@@ -116,7 +116,7 @@ func (c *Core) start(now lease.Mono, o probe.Order) *job {
 		j.tracer.sight, j.tracer.firewall = &c.sight, c.aliases.firewall(o.Dest)
 		c.sight.side(o.Dest).passage.expect(now, o.Dest, j.tracer.known)
 		j.tracer.destRations = c.hosts.ration(j.tracer.known)
-		j.tracer.mayPing = c.sourceOf(j).Flow.Protocol == packet.UDP
+		j.tracer.byErrors, j.tracer.mayPing = c.sourceOf(j).Flow.Protocol == packet.UDP, c.mayKnock(j)
 		if o.Purpose == probe.Discover {
 			c.atlas.used = now
 		} else if o.Purpose != probe.Request {

@@ -44,7 +44,7 @@ type witnessTest struct {
 // The trace then goes on without the routers that are short, and pings the destination if none is left.
 func (c *Core) awaitsWitnesses(now lease.Mono, j *job) bool {
 	t, test := j.tracer, j.witnesses
-	if t.stop != route.Dark || t.witness == 0 || !t.placed(t.last) || t.known.Stop != route.Gap && (t.known.Stop != route.Reached || !t.mayPing) {
+	if t.stop != route.Dark || t.witness == 0 || !t.placed(t.last) || t.known.Stop != route.Gap && (t.known.Stop != route.Reached || !t.byErrors) {
 		return false
 	} else if test == nil {
 		test = &witnessTest{since: t.hops[t.witness].firstSent, routers: map[int]*rationTest{}}
@@ -64,7 +64,7 @@ func (c *Core) awaitsWitnesses(now lease.Mono, j *job) bool {
 			if given > 0 && r.short() {
 				t.spare.Add(pos)
 			}
-		} else if other, n := c.lately.by(router, j.began-rationStep); n > 0 && (n < plenty || t.mayPing && given < plenty) && c.permitted(other.addr) {
+		} else if other, n := c.lately.by(router, j.began-rationStep); n > 0 && (n < plenty || t.byErrors && given < plenty) && c.permitted(other.addr) {
 			r = &rationTest{}
 			test.routers[pos] = r
 			// The path's own probe goes first. If a reply is left for the others, it would have had one.
@@ -104,7 +104,7 @@ func (c *Core) awaitsSibling(now lease.Mono, j *job) bool {
 	case test.pending > 0:
 		return true
 	case test.sameRouter && test.short():
-		if !test.pings {
+		if !test.pings || !t.mayPing {
 			t.stop = route.Gap
 		}
 	case t.destRations && !c.signatures.of(t.dest).pings:
@@ -131,7 +131,7 @@ func (c *Core) askSibling(now lease.Mono, j *job) *siblingTest {
 func (c *Core) heedPings(t *tracer) {
 	s, far := c.signatures.of(t.dest), &t.hops[farSlot]
 	switch {
-	case t.stop == route.Dark && t.pings:
+	case t.stop == route.Dark && t.pings && t.mayPing:
 		s.lostPings = true
 		c.signatures.set(t.dest, s)
 	case t.stop == route.Gap && s.lostPings && t.known.Stop == route.Reached && t.placed(t.last) && far.answered() && far.kind == packet.Arrived:

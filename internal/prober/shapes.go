@@ -34,5 +34,8 @@ func (c *Core) sourceOf(j *job) packet.Source { return c.cfg.Source.Shaped(j.ord
 // mayKnock reports whether a job may ask by other packets than its own. Those that are there to find a filter on a port,
 // or the loss of large packets, must not.
 func (c *Core) mayKnock(j *job) bool {
-	return c.sourceOf(j).Flow.Protocol != packet.TCP && (j.order.Shape == nil || j.order.Shape.Size == 0)
+	if shape := j.order.Shape; shape != nil {
+		return shape.Protocol == packet.ICMP && shape.Size == 0
+	}
+	return c.cfg.Source.Flow.Protocol != packet.TCP
 }

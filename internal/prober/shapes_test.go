@@ -10,17 +10,17 @@ import (
 )
 
 func TestOtherPacketsDoNotVouchForThoseThatAPathIsTrackedBy(t *testing.T) {
-	for _, shape := range []*probe.Shape{{Protocol: packet.TCP, Port: 22}, {Size: 1450}} {
+	for _, shape := range []*probe.Shape{{Protocol: packet.TCP, Port: 22}, {Size: 1450}, {Protocol: packet.UDP, Port: 53}, {Protocol: packet.UDP, Port: 4500, Size: 1400}} {
 		w := warmWorld(t)
 		w.answer = func(p packet.Probe) packet.Reply {
-			if p.Shape == shape && !p.Syn {
+			if p.Shape == shape && !p.Syn && !p.Ping {
 				return along(path("A B C"))(p)
 			}
 			return along(path("A B C Z"))(p)
 		}
 		o := trace(path("A B C Z"))
 		o.Shape = shape
-		if got := w.measure(o).Route; !got.Equal(stopped("A B C", route.Dark)) || slices.ContainsFunc(w.sent, func(p sentProbe) bool { return p.Shape != shape || p.Syn }) {
+		if got := w.measure(o).Route; !got.Equal(stopped("A B C", route.Dark)) || slices.ContainsFunc(w.sent, func(p sentProbe) bool { return p.Shape != shape || p.Syn || p.Ping }) {
 			t.Errorf("with %+v the route is %v, after %v", shape, got, w.sent)
 		}
 	}

@@ -317,7 +317,7 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 			witnesses, reach = append(witnesses, t.last+d), d
 		}
 	}
-	destAnswers = destAnswers || t.known.Stop == route.Reached && t.mayPing && len(witnesses) == 0 // pings have no ration
+	destAnswers = destAnswers || t.known.Stop == route.Reached && t.byErrors && t.mayPing && len(witnesses) == 0 // pings have no ration
 	lead := t.last + 1
 	if len(witnesses) > 0 {
 		lead = witnesses[0]
@@ -326,7 +326,7 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 		return reach
 	}
 	if destAnswers {
-		t.pings = t.mayPing && (len(witnesses) == 0 || lead == t.last+ahead)
+		t.pings = t.byErrors && (len(witnesses) == 0 || lead == t.last+ahead)
 		witnesses = append(witnesses, farSlot)
 	}
 	if t.hops[farSlot].answered() {
