@@ -1,7 +1,8 @@
-// Package cutoff says when a path was cut off, and where, by its own traces alone. journal/set-of-cut-paths.md has the reasons.
+// Package cutoff says when a path was cut off, and where, by our own probes alone. journal/stored-spells.md has the reasons.
 package cutoff
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,16 +11,6 @@ import (
 
 // LeastSpell is how far apart two traces must find a path cut off to confirm it. Routers take some seconds to converge.
 const LeastSpell = 5 * time.Second
-
-// Trace is a route that a path was found on.
-type Trace struct {
-	route.Route
-	At route.Time
-	// Imported says that another tool measured it, and Correcting that the route before may have been a stale import.
-	Imported, Correcting bool
-	// Event is the one that its change was given to, or zero.
-	Event uint64
-}
 
 // Break is where packets go no further.
 type Break struct {
@@ -34,7 +25,8 @@ type Break struct {
 
 // Spell is a time in which a path's traces stopped short of its usual route.
 type Spell struct {
-	// Through is the last trace that got through, From and Traced the first and last that did not, and To the next that did, or zero.
+	// Through is the last of our probes that is known to have got through, or zero. The outage began between it and From.
+	// From and Traced are the first and last traces that did not, and To the next that did, or zero.
 	Through, From, Traced, To route.Time
 	// Usual has as much of that route as shows whether another gets as far.
 	Usual route.Route
@@ -42,42 +34,39 @@ type Spell struct {
 	Way, Short route.Route
 	// Break is that of the last trace.
 	Break
-	// Faint says that it may only be a router that is short of replies, or an import that was out of date. It takes an event to tell.
-	Faint bool
-	Event uint64
+	// Guess says that our probes never got further: the usual route is only an import's, or there is none.
+	// Faint says that, or that it may only be a router that is short of replies. It takes an event to tell.
+	Guess, Faint bool
+	Event        uint64
 }
 
 // Confirmed reports whether a second trace has borne the first out.
 func (s Spell) Confirmed() bool { return s.Traced.Sub(s.From) >= LeastSpell }
 
-// Spells returns those of a path, given its traces in order. The first is taken for its usual route.
-func Spells(traces []Trace) (spells []Spell) {
-	var usual Trace
-	var open *Spell
-	corrects := false
-	for i, t := range traces {
-		// A prober calls a silence dark only beside a route that went further, which a cut one on another way did not.
-		stillSilent := open != nil && t.Stop == route.Gap && usual.Stop == route.Reached
-		switch reach := route.ReachOf(usual.Route, t.Route); {
-		case i == 0, !t.Stop.Broken() && !stillSilent, reach == route.AsFar, open == nil && (t.Imported || reach == route.Untold):
-			if open != nil {
-				open.To, open = t.At, nil
-			}
-			usual = t
-		case t.Imported:
-		default:
-			if open == nil {
-				spells = append(spells, Spell{Through: usual.At, From: t.At, Usual: End(usual.Route), Way: usual.Route.Clone()})
-				open, corrects = &spells[len(spells)-1], t.Correcting
-			}
-			open.Traced, open.Break, open.Faint = t.At, breakOf(usual.Route, t.Route), corrects || faint(usual.Route, t.Route)
-			if open.Short = t.Route.Clone(); t.Event != 0 {
-				open.Event = t.Event
-			}
+// Outside returns the parts of a spell that lie outside the times in which its path was not probed. A time with no end goes on.
+// A part after one counts only if a trace has found the path cut off since, because it may have been back for long.
+func (s Spell) Outside(gaps []route.Span) (parts []Spell) {
+	for _, g := range slices.SortedFunc(slices.Values(gaps), func(a, b route.Span) int { return cmp.Compare(a.From, b.From) }) {
+		if g.To != 0 && g.To <= s.From || s.To != 0 && g.From >= s.To {
+			continue
+		}
+		if g.From > s.From {
+			part := s
+			part.To = g.From
+			parts = append(parts, part)
+		}
+		if s.From = g.To; g.To == 0 || s.Traced < g.To {
+			return parts
 		}
 	}
-	return spells
+	return append(parts, s)
 }
+
+// HasUsual reports whether any route is known on which the path got further.
+func (s Spell) HasUsual() bool { return len(s.Usual.Hops) > 0 }
+
+// Counts reports whether the path is taken to be cut off.
+func (s Spell) Counts() bool { return !s.Faint || s.Event != 0 && s.HasUsual() }
 
 // End returns a copy of as much of a usual route as route.ReachOf needs.
 func End(usual route.Route) route.Route {

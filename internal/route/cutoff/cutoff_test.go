@@ -40,8 +40,10 @@ func TestSpells(t *testing.T) {
 		"123U 1U 123U":        "2-3 refused at 1|*",
 		"1239R 123D 145G":     "2-0 at 5|2",
 		"123G 1D 145G":        "2-3 at 1|2",
-		"12D 12D":             "",
-		"1239R 12u 12U":       "",
+		"12D 12D":             "1-0 at 2|2, faint",
+		"1239R 12u 12U":       "3-0 refused at 2|1",
+		"1239R 12D 1239r":     "2-0 at 2|3",
+		"123U 1D 145U":        "2-3 at 1|2",
 		"1239R 12D 1u":        "2-0 at 2|3",
 	} {
 		var got []string

@@ -71,6 +71,7 @@ func (l *Leader) Open(now Now, calls []*probe.SyncRequest) *Round {
 	defer t.Unlock()
 	e := &shard.Entry{Now: now.Time, Decisions: t.decisions, Excluded: l.exclusions()}
 	t.decisions = nil
+	e.Recalled, _ = l.state.Recall() // a history that cannot be read is tried again, and its readers get the error
 	var urgent bool
 	e.Watermark, urgent = l.watermark(now)
 	r := &Round{calls: calls, epochs: make([]probe.Epoch, len(calls))}
@@ -79,7 +80,7 @@ func (l *Leader) Open(now Now, calls []*probe.SyncRequest) *Round {
 	}
 	l.follow(e)
 	// Even a call that changes nothing waits for an entry: its commit shows that this leader still leads.
-	if len(calls) > 0 || e.Decisions != nil || urgent || e.Edits != nil || e.AddVPs != nil || e.Lost != 0 || e.FirstCommon != nil || e.Excluded != nil {
+	if len(calls) > 0 || e.Decisions != nil || urgent || e.Edits != nil || e.AddVPs != nil || e.Lost != 0 || e.FirstCommon != nil || e.Excluded != nil || e.Recalled != nil {
 		r.Entry = e
 	}
 	return r

@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/branch"
 	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 // A shard reads the checks of at most checksRead paths, shared among its vantage points. journal/saying-what-was-seen.md has the cost.
@@ -25,8 +26,9 @@ type checks struct {
 }
 
 // readChecks reads at most so many paths.
-func readChecks(routes *routeset.Set, table *routeset.Table, inventory ports.Inventory, paths *roaring.Bitmap, most int, since, until route.Time) (c checks) {
+func readChecks(vp *shard.VantagePoint, table *routeset.Table, inventory ports.Inventory, paths *roaring.Bitmap, most int, since, until route.Time) (c checks) {
 	var buf [route.MaxHops + 1]route.Addr
+	routes := vp.Routes
 	branches := branch.New(routes, nil)
 	for d := range evenly(paths, most) {
 		c.Sampled++
@@ -42,7 +44,7 @@ func readChecks(routes *routeset.Set, table *routeset.Table, inventory ports.Inv
 		if hidesRouters(r, inventory) {
 			c.Hidden++
 		}
-		switch responseOf(r, table.Addr(d)) {
+		switch responseOf(vp, d, r, table.Addr(d)) {
 		case Ignores:
 			c.Silent++
 		case OutOfReach:

@@ -320,7 +320,7 @@ func (c *chooser) latest(s *shard.State, vp *shard.VantagePoint) (paths *roaring
 		paths, err = c.exposed(s, vp)
 		return paths, past, err
 	case c.CutOff:
-		return roaring.AndNot(roaring.Or(vp.Stopped(), vp.Faded()), s.Excluded()), past, nil
+		return roaring.AndNot(s.InSpells(vp), s.Excluded()), past, nil
 	case c.Zones != nil:
 		past = rewind{at: c.Zones.At - 1, hops: c.Zones.Hops(vp)}
 	case len(c.Through) > 0 && c.At != 0:

@@ -3,9 +3,7 @@ package query
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
-	"weak"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -54,10 +52,10 @@ var cutOp = newOp("cutoff", func(r *read, q *cutQuestion) (*[]cutoff.Path, error
 		return nil, err
 	}
 	var all []cutoff.Path
-	// The many that have faded must not thin the sample of the others.
-	for _, index := range []func(*shard.VantagePoint) *roaring.Bitmap{(*shard.VantagePoint).Stopped, (*shard.VantagePoint).Faded} {
+	// The many that are faint must not thin the sample of the others.
+	for _, index := range []func(*shard.State, *shard.VantagePoint) *roaring.Bitmap{(*shard.State).SurelyCut, (*shard.State).FaintlyCut} {
 		sets, n, err := c.ofEach(func(s *shard.State, vp *shard.VantagePoint) *roaring.Bitmap {
-			return roaring.AndNot(index(vp), s.Excluded())
+			return roaring.AndNot(index(s, vp), s.Excluded())
 		})
 		c.OneIn = max(min(q.OneIn, n/fewCut), n/mostCut, 1)
 		for vp, paths := range sets {
@@ -96,10 +94,11 @@ func (c *chooser) eachCut(index int, paths *roaring.Bitmap, visit func(cutoff.Pa
 	for dests := range slices.Chunk(slices.Collect(routeset.Dests(paths)), historiesAtOnce) {
 		err := c.step(func(s *shard.State) error {
 			vp := s.VPs()[index]
-			spells, err := c.spells.of(c.index, s, vp, dests)
+			spells := map[routeset.Dest]cutoff.Spell{}
+			err := s.OpenSpells(vp, dests, func(d routeset.Dest, spell cutoff.Spell) { spells[d] = spell })
 			c.store.Catalog(func(cat *catalog.State) {
-				for i, spell := range spells {
-					if p := c.cutPath(cat, s, vp, dests[i], spell); p.From != 0 && (!p.Faint || p.Event != 0) && !passing(cat, p.Dest) {
+				for _, d := range dests {
+					if p := c.cutPath(cat, s, vp, d, spells[d]); p.From != 0 && p.Counts() && !passing(cat, p.Dest) {
 						visit(p)
 					}
 				}
@@ -144,50 +143,6 @@ func (c *chooser) cutPath(cat *catalog.State, s *shard.State, vp *shard.VantageP
 		}
 	}
 	return p
-}
-
-// spellCache has the spells that go on, since each takes a path's history to find.
-type spellCache struct{ byVP sync.Map }
-
-type spellsOfVP struct {
-	mu     sync.Mutex
-	of     weak.Pointer[shard.VantagePoint]
-	spells map[routeset.Dest]keptSpell
-}
-
-type keptSpell struct {
-	measured route.Time
-	cutoff.Spell
-}
-
-// of returns the spell that each path is in, or the zero one.
-func (c *spellCache) of(index int, s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest) ([]cutoff.Spell, error) {
-	found, _ := c.byVP.LoadOrStore([2]int{index, vp.Index}, &spellsOfVP{})
-	k := found.(*spellsOfVP)
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.of != weak.Make(vp) || len(k.spells) > 2*int(vp.Stopped().OrCardinality(vp.Faded()))+fewCut {
-		k.of, k.spells = weak.Make(vp), map[routeset.Dest]keptSpell{}
-	}
-	spells := make([]cutoff.Spell, len(dests))
-	var unread []routeset.Dest
-	for i, d := range dests {
-		if measured, _ := vp.Routes.Times(d); k.spells[d].measured == measured {
-			spells[i] = k.spells[d].Spell
-		} else {
-			unread = append(unread, d)
-		}
-	}
-	err := s.Spells(vp, unread, s.Now(), func(d routeset.Dest, all []cutoff.Spell, settled bool) {
-		i, _ := slices.BinarySearch(dests, d)
-		if len(all) > 0 && all[len(all)-1].To == 0 {
-			spells[i] = all[len(all)-1]
-		}
-		if measured, _ := vp.Routes.Times(d); settled {
-			k.spells[d] = keptSpell{measured, spells[i]}
-		}
-	})
-	return spells, err
 }
 
 // keepCutOff takes out the paths that are not cut off now.

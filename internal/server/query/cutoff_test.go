@@ -117,3 +117,31 @@ func TestAReportCountsNoMinuteForBothAPathAndItsEvent(t *testing.T) {
 		t.Errorf("the event has %v, and with the paths' own spells there are %v", alone, with)
 	}
 }
+
+func TestAReportLeavesOutTheTimeInWhichAPathWasRemoved(t *testing.T) {
+	for then, minutes := range map[string]float64{"still removed": 2, "back and well": 2, "back and dark": 3} {
+		w := newWorld(t)
+		w.watchWithout(time.Minute)
+		for range 2 {
+			w.find(0, 4, darkOn(4), shard.NotSpreading)
+			w.watchWithout(time.Minute)
+		}
+		w.do(0, shard.Entry{Tracking: &shard.Tracking{Remove: []route.Addr{dest(4)}}})
+		if w.watchWithout(10 * time.Minute); then != "still removed" {
+			w.do(0, shard.Entry{Tracking: &shard.Tracking{Add: []route.Addr{dest(4)}}})
+			w.find(0, 4, map[bool]route.Route{true: darkOn(4), false: via(west, 4)}[then == "back and dark"], shard.NotSpreading)
+			w.watchWithout(time.Minute)
+		}
+		res := must(w.desk(query.New(w.still())).GetSummary(t.Context(), &api.GetSummaryRequest{Background: true}))
+		want(t, "dark minutes when it is "+then, res.GetAll().GetDarkPathMinutes(), minutes)
+	}
+}
+
+func TestCoverageTakesNoOutageForAHostThatNeverAnswers(t *testing.T) {
+	w := newWorld(t)
+	w.watchWithout(time.Minute)
+	w.find(0, 4, via(west, 4), shard.NotSpreading)
+	w.find(time.Second, 4, route.Route{Hops: darkOn(4).Hops, Stop: route.Unreachable, Code: 1}, shard.NotSpreading)
+	checks := must(query.New(w.still()).ListEvents(t.Context(), &api.ListEventsRequest{Since: atSecond(0)})).GetWatched().GetChecks()
+	want(t, "silent and stopped paths", fmt.Sprint(checks.GetSilent(), checks.GetStopped()), "0 1")
+}

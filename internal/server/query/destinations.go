@@ -28,7 +28,8 @@ const (
 	Answers
 )
 
-func responseOf(r route.Route, dest route.Addr) Response {
+// responseOf goes by a path's stored route. "Host unreachable" and silence are an outage only if the path used to get further.
+func responseOf(vp *shard.VantagePoint, d routeset.Dest, r route.Route, dest route.Addr) Response {
 	noSuchHost := uint8(3)
 	if dest.IP().Is4() {
 		noSuchHost = 1
@@ -37,6 +38,9 @@ func responseOf(r route.Route, dest route.Addr) Response {
 	case r.Stop == route.Reached:
 		return Answers
 	case r.Stop.Broken() && (r.Stop != route.Unreachable || r.Code != noSuchHost):
+		return OutOfReach
+	}
+	if spell, ok := vp.Spell(d); ok && spell.Counts() {
 		return OutOfReach
 	}
 	return Ignores
@@ -111,7 +115,7 @@ func trackedBy(s *shard.State, vps []*shard.VantagePoint, d routeset.Dest, addr 
 				if guess := s.Prediction(vp, d); route.ReachOf(way, guess.Route) == route.Short {
 					way = guess.Route // an open event has cut it off since its last trace
 				}
-				row.Response, asked = max(row.Response, responseOf(way, addr)), asked+1
+				row.Response, asked = max(row.Response, responseOf(vp, d, way, addr)), asked+1
 			}
 		}
 	}

@@ -66,7 +66,6 @@ type Service struct {
 	// updateBytes is smaller in tests.
 	updateBytes int
 	matches     *matchCache
-	spells      *spellCache
 	listed      *listIndexes
 	counts      *sharedCounts
 	// omitted are the shards that answers do without.
@@ -83,7 +82,7 @@ type Service struct {
 // New returns a Service that reads from store.
 func New(store Store) *Service {
 	return &Service{
-		store: store, matches: newMatchCache(), spells: &spellCache{}, listed: &listIndexes{}, counts: newSharedCounts(),
+		store: store, matches: newMatchCache(), listed: &listIndexes{}, counts: newSharedCounts(),
 		updateBytes: updateBytes, slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }

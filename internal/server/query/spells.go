@@ -23,7 +23,7 @@ type spellsQuestion struct {
 }
 
 // Spells returns the confirmed times in which some paths were cut off during a span, or those of a sample of them.
-// One that has no end goes on.
+// One that has no end goes on. None has the time in which its path was removed or excluded.
 func (s *Service) Spells(ctx context.Context, of *api.PathFilter, since, until route.Time) (all []cutoff.Path, err error) {
 	a := s.begin(ctx)
 	f, err := a.parseFilter(of)
@@ -60,18 +60,26 @@ func (c *chooser) eachSpell(index int, paths *roaring.Bitmap, q *spellsQuestion,
 	for dests := range slices.Chunk(slices.Collect(routeset.Dests(paths)), historiesAtOnce) {
 		err := c.step(func(s *shard.State) error {
 			vp := s.VPs()[index]
-			return s.Spells(vp, dests, q.Since, func(d routeset.Dest, spells []cutoff.Spell, _ bool) {
+			record := s.Watched(vp, s.Now())
+			return s.Spells(vp, dests, q.Since, func(d routeset.Dest, spells []cutoff.Spell) {
 				c.store.Catalog(func(cat *catalog.State) {
 					if passing(cat, s.Table().Addr(d)) {
 						spells = nil
 					}
 				})
-				for _, spell := range spells {
-					if spell.To == 0 && (!vp.Routes.Tracked().Contains(uint32(d)) || s.Excluded().Contains(uint32(d))) {
-						spell.To = spell.Traced
+				gaps := record.Untracked(uint32(d))
+				gone := !vp.Routes.Tracked().Contains(uint32(d)) || s.Excluded().Contains(uint32(d))
+				for _, whole := range spells {
+					if !whole.Confirmed() || whole.Faint {
+						continue
 					}
-					if spell.Confirmed() && !spell.Faint && spell.From < q.Until && (spell.To == 0 || spell.To > q.Since) {
-						visit(cutoff.Path{VP: vp.Name, Dest: s.Table().Addr(d), Spell: spell, Paths: c.OneIn})
+					for _, spell := range whole.Outside(gaps) {
+						if spell.To == 0 && gone { // the record no longer says since when
+							spell.To = spell.Traced
+						}
+						if spell.From < q.Until && (spell.To == 0 || spell.To > q.Since) {
+							visit(cutoff.Path{VP: vp.Name, Dest: s.Table().Addr(d), Spell: spell, Paths: c.OneIn})
+						}
 					}
 				}
 			})

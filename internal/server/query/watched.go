@@ -160,7 +160,7 @@ var watchedOp = newOp("watched", func(r *read, q *watchedQuestion) (*[]watchedVP
 			if paths := dests.at(vp).narrow(roaring.Or(vp.Routes.Tracked(), record.Paths.TrackedAfter(q.Since))); !paths.IsEmpty() && from(vp.Name) {
 				its := watchedVP{Name: vp.Name, Paths: paths.GetCardinality(), Losses: record.Losses(q.Since, q.Until, paths, s.Excluded())}
 				if q.Checks {
-					its.Checks = readChecks(vp.Routes, s.Table(), inventory, paths, max(checksRead/(hi-lo), fewestChecksRead), q.Since, q.end())
+					its.Checks = readChecks(vp, s.Table(), inventory, paths, max(checksRead/(hi-lo), fewestChecksRead), q.Since, q.end())
 				}
 				res = append(res, its)
 			}

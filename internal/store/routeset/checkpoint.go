@@ -141,6 +141,11 @@ func (l *loan) encode(dests *roaring.Bitmap) []byte {
 			checked.Uint(uint64(newest - st.checked() + 1))
 		}
 	}
+	if slices.ContainsFunc(stamps, func(st stamp) bool { return st.depth() > 0 }) { // none has any before cluster version 4
+		for _, st := range stamps {
+			checked.Len(st.depth())
+		}
+	}
 	dests.RunOptimize()
 	w.Bitmap(dests)
 	w.Uint(uint64(newest))
@@ -162,6 +167,11 @@ func (s *Set) readStamps(r *blob.Reader) *roaring.Bitmap {
 			at = newest - age + 1
 		}
 		s.stamps.set(d, newStamp(last, at, Source(step&3)))
+	}
+	if checked.More() {
+		for d := range Dests(dests) {
+			s.stamps.set(d, s.stamps.get(d).withDepth(checked.Below(OwnDepth+1)))
+		}
 	}
 	r.Finish(&measured, &checked)
 	return dests

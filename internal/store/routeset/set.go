@@ -164,13 +164,24 @@ func (s *Set) cover(d Dest, hops []HopID, ending Ending) {
 
 // Refresh records that a trace found the current route again.
 func (s *Set) Refresh(d Dest, at route.Time, source Source) {
-	s.restamp(d, newStamp(at, max(at, s.stamps.get(d).checked()), source))
+	st := s.stamps.get(d)
+	s.restamp(d, newStamp(at, max(at, st.checked()), source).withDepth(st.depth()))
 }
 
 // Check records that a probe on a tracked path was answered.
 func (s *Set) Check(d Dest, at route.Time) {
 	if st := s.stamps.get(d); at > st.checked() && (st != stamp{} || s.tracked.Contains(uint32(d))) {
-		s.restamp(d, newStamp(st.measured(), at, st.source()))
+		s.restamp(d, newStamp(st.measured(), at, st.source()).withDepth(st.depth()))
+	}
+}
+
+// Depth returns how far probes have followed a path's route, as SetDepth last said. It is zero until then, and after a removal.
+func (s *Set) Depth(d Dest) int { return s.stamps.get(d).depth() }
+
+// SetDepth is for a path that has a route.
+func (s *Set) SetDepth(d Dest, depth int) {
+	if st := s.stamps.get(d); depth != st.depth() {
+		s.restamp(d, st.withDepth(depth))
 	}
 }
 

@@ -45,7 +45,7 @@ const timeBits = 44
 // MaxTime is the latest time that can be stored, in the year 2527.
 const MaxTime route.Time = 1<<timeBits - 1
 
-// stamp packs a path's two times and its source into 12 bytes. With no time of measurement it has no route.
+// stamp packs a path's two times, its source and its depth into 12 bytes. With no time of measurement it has no route.
 type stamp struct{ measuredLow, checkedLow, high uint32 }
 
 const (
@@ -66,7 +66,19 @@ func (s stamp) checked() route.Time {
 	return route.Time(s.high>>highBits&highMask)<<32 | route.Time(s.checkedLow)
 }
 
-func (s stamp) source() Source { return Source(s.high >> (2 * highBits)) }
+func (s stamp) source() Source { return Source(s.high >> (2 * highBits) & 3) }
+
+// OwnDepth is the greatest depth.
+const OwnDepth = 1<<(32-depthShift) - 1
+
+const depthShift = 2*highBits + 2
+
+func (s stamp) depth() int { return int(s.high >> depthShift) }
+
+func (s stamp) withDepth(depth int) stamp {
+	s.high = s.high&(1<<depthShift-1) | uint32(depth)<<depthShift
+	return s
+}
 
 // loan is the stamps as a checkpoint captured them. Until it has read them, a page is copied for it before it changes.
 // Copying them all at the capture would hold up a shard for tens of milliseconds.

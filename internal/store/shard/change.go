@@ -24,7 +24,7 @@ type Change struct {
 	Old   route.Route  `cbor:"2,keyasint"`
 	New   route.Route  `cbor:"3,keyasint"`
 	Zones []route.Zone `cbor:"4,keyasint"`
-	// OldImported and OldOwnFlow are routeset.Set.Imported of the old route.
+	// OldImported and OldOwnFlow are routeset.Set.Imported of the old route, unless our own probes had borne out what it has lost.
 	OldImported bool `cbor:"5,keyasint,omitempty"`
 	OldOwnFlow  bool `cbor:"6,keyasint,omitempty"`
 	// Settled is the event, if any, that reported this move and settled before it was traced.
@@ -126,7 +126,9 @@ func (u *undecided) live() []*waitingChange {
 
 func (a *applier) change(vp *VantagePoint, d routeset.Dest, old *sample, trace route.Trace, zones []route.Zone) *Change {
 	c := &Change{Key: ChangeKey{vp.Name, d, trace.At}, Old: old.Route, New: trace.Route, Zones: zones, Settled: vp.settledMover(d, old, trace.Route)}
-	c.OldImported, c.OldOwnFlow = vp.Routes.Imported(d)
+	if c.OldImported, c.OldOwnFlow = vp.Routes.Imported(d); c.OldImported && vp.noGuess(d, old, trace.Route) {
+		c.OldImported, c.OldOwnFlow = false, true
+	}
 	a.undecided.add(&waitingChange{c, a.adopt(vp, d, row{sample: sample{Trace: trace, fate: AwaitsFate}, beside: old})})
 	return c
 }
@@ -139,6 +141,7 @@ func (a *applier) settle(f Fate) *waitingChange {
 	w := a.undecided.take(f.Change)
 	if w != nil {
 		w.Row.write(a.write, f.Kind, f.Event)
+		a.VP(f.Change.VP).noteCutsFate(f)
 	}
 	return w
 }

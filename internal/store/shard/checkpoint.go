@@ -43,6 +43,7 @@ type head struct {
 	Edited    uint64             `cbor:"31,keyasint,omitempty"`
 	Excluded  *roaring.Bitmap    `cbor:"60,keyasint,omitzero"`
 	Stirs     []stir             `cbor:"83,keyasint,omitempty"`
+	Recall    recall             `cbor:"90,keyasint,omitzero"`
 }
 
 type varyingHop struct {
@@ -89,6 +90,7 @@ const (
 	overImportedPart
 	everCutPart
 	homecomingsPart
+	cutsPart
 	vpParts
 )
 
@@ -104,7 +106,7 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 	if !s.excluded.IsEmpty() {
 		h.Excluded = s.excluded
 	}
-	h.Origin, h.Stirs = s.origin, s.cloneStirs()
+	h.Origin, h.Stirs, h.Recall = s.origin, s.cloneStirs(), s.recall
 	h.Varying, h.Lost = listHops(s.varying), listHops(s.lost)
 	hops, dests := s.table.Numbered()
 	writes := []func(kv.Writer){captureAddrs(hopsPrefix, hops, s.saved.hops), captureAddrs(destsPrefix, dests, s.saved.dests), s.captureLedgers()}
@@ -149,6 +151,7 @@ func (v *VantagePoint) capture() func(kv.Writer) {
 		suspicionsPart: v.suspicions.capture(), pathGapsPart: v.pathGaps.capture(),
 		droppedPart: v.past.dropped.capture(), mixedPart: v.past.mixed.capture(), turnsPart: v.past.captureTurns(),
 		overImportedPart: v.overImported.capture(), everCutPart: v.everCut.capture(), homecomingsPart: v.homecomings.capture(),
+		cutsPart: v.cuts.capture(),
 	}
 	if v.notes.unsaved {
 		parts[notesPart] = (&notes{v.notes.doubts.clone(), v.notes.detoured.Clone(), v.notes.outdated.Clone(), true}).encode
@@ -238,7 +241,7 @@ func (s *State) load(value []byte) error {
 	if err != nil {
 		return err
 	}
-	s.clusterVersion, s.stirs = h.ClusterVersion, h.Stirs
+	s.clusterVersion, s.stirs, s.recall = h.ClusterVersion, h.Stirs, h.Recall
 	s.watermark, s.lastDay1, s.lastTime1, s.edited = h.Watermark, h.LastDay1, h.LastTime1, h.Edited
 	s.version, s.now, s.retainDays, s.days = h.Version, h.Now, h.RetainDays, h.Days
 	s.lastUndone, s.sweep, s.format1 = h.LastUndone, h.Sweep, h.Format1 || h.Format == 1
@@ -289,6 +292,7 @@ func (s *State) loadVP(saved *VantagePoint) (err error) {
 		suspicionsPart: vp.suspicions.decode, coursesPart: vp.courses.load, repliesPart: vp.replies.decode,
 		droppedPart: vp.past.dropped.decode, mixedPart: vp.past.mixed.decode, turnsPart: vp.past.decodeTurns, pathGapsPart: vp.pathGaps.decode,
 		overImportedPart: vp.overImported.decode, everCutPart: vp.everCut.decode, homecomingsPart: vp.homecomings.decode,
+		cutsPart: vp.loadCuts,
 	}
 	for part := notesPart; part < vpParts && err == nil; part++ {
 		if parts[part] != nil {

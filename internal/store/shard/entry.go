@@ -31,6 +31,8 @@ type Entry struct {
 	Heard     []Heard       `cbor:"4,keyasint,omitempty"`
 	// LastRoutes are those that format 1 removed from paths of which the entry has a trace.
 	LastRoutes []LastRoute `cbor:"47,keyasint,omitempty"`
+	// Recalled has spells from before cluster version 4.
+	Recalled *Recalled `cbor:"90,keyasint,omitempty"`
 	// FirstCommon adds the common list as it was before the edits that the shard lacks, if it knows none, or another catalog's.
 	FirstCommon *Tracking `cbor:"73,keyasint,omitzero"`
 	// Newcomers get the common list, before their results are judged by what they track.
@@ -179,6 +181,7 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 		s.origin.Born = s.now
 	}
 	a := applier{State: s, write: rows, lists: e.Lists}
+	a.noteRecalled(e.Recalled)
 	if e.Excluded != nil {
 		s.exclude(e.Excluded)
 	}

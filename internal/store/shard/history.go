@@ -77,8 +77,9 @@ func (s *State) Traces(vp *VantagePoint, dests []routeset.Dest, t route.Time, de
 // point is a sample with how it is known.
 type point struct {
 	sample
-	kind  rowKind
-	short bool
+	kind rowKind
+	// short and weighed are its row's, and borne says that our probes had seen where an import ends.
+	short, weighed, borne bool
 	// tier is set by sorted.
 	tier tier
 }
@@ -182,8 +183,9 @@ func (s *State) readRun(vp *VantagePoint, dests []routeset.Dest, how reading) ([
 			if r.kind == adoptedRow {
 				adopted = r.Route
 			}
-			if lines[i] = append(slices.Grow(lines[i], 3), point{sample: r.sample, kind: r.kind, short: r.short}); r.beside != nil {
-				lines[i] = append(lines[i], point{sample: *r.beside, kind: witnessed})
+			p := point{sample: r.sample, kind: r.kind, short: r.short, weighed: r.weighed, borne: r.weighed && r.beside != nil}
+			if lines[i] = append(slices.Grow(lines[i], 3), p); r.beside != nil {
+				lines[i] = append(lines[i], point{sample: *r.beside, kind: witnessed, borne: p.borne})
 			}
 			return err
 		})

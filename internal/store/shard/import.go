@@ -84,6 +84,9 @@ func (a *applier) importRecord(vp *VantagePoint, record route.Record) {
 			r.short = a.Follows(roster.ThirdVersion) && held.follows(&r.sample)
 		}
 	}
+	if !r.Mixed && held != nil {
+		a.weighImport(vp, d, held, &r)
+	}
 	switch r.kind = importedRow; {
 	case r.Mixed:
 		r.kind = asideRow
@@ -121,7 +124,11 @@ func (a *applier) adoptImport(vp *VantagePoint, d routeset.Dest, r row, t stored
 
 // finishImport refreezes only once the overlay is a fair share of the routes, which keeps many small imports linear.
 func (a *applier) finishImport(vp *VantagePoint, had, routed *roaring.Bitmap) {
-	a.noteArrival(vp, roaring.AndNot(vp.withRoutes(), routed))
+	arrived := roaring.AndNot(vp.withRoutes(), routed)
+	for d := range routeset.Dests(roaring.And(arrived, vp.EverCut())) {
+		vp.indexStored(d)
+	}
+	a.noteArrival(vp, arrived)
 	a.noteOwn(vp, roaring.AndNot(vp.Routes.Tracked(), had))
 	if !a.format1 {
 		vp.Discovered = max(vp.Discovered, a.now)

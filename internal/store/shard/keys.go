@@ -20,6 +20,7 @@ const formatVersion = 3
 //	d DAY c EVENT ROUND VP       the states of a vantage point's paths in it
 //	d DAY m EVENT ROUND VP PAGE  their moves
 //	d DAY h VP DEST TIME [KIND]  a trace, or only the time of one that repeated the route
+//	d DAY s VP DEST TIME         a spell in which a path was cut off, by its end
 //	d DAY u EVENT ROUND          what the routes of a round of format 1 are read against; with no event, of all that had closed
 //
 // Format 1 had its ledgers in memory under c e EVENT, and a closed round's detours and states after its summary.
@@ -83,7 +84,13 @@ func lastNumber(key []byte) uint32 { return order.Uint32(key[len(key)-4:]) }
 const pathKeySize = 14
 
 func pathKey(d day, vp *VantagePoint, dest routeset.Dest) []byte {
-	return order.AppendUint32(order.AppendUint32(append(dayKey(d), 'h'), uint32(vp.Index)), uint32(dest))
+	return keyOfPath(d, 'h', vp, dest)
+}
+
+func spellKey(d day, vp *VantagePoint, dest routeset.Dest) []byte { return keyOfPath(d, 's', vp, dest) }
+
+func keyOfPath(d day, kind byte, vp *VantagePoint, dest routeset.Dest) []byte {
+	return order.AppendUint32(order.AppendUint32(append(dayKey(d), kind), uint32(vp.Index)), uint32(dest))
 }
 
 func destOfKey(key []byte) routeset.Dest { return routeset.Dest(order.Uint32(key[pathKeySize-4:])) }

@@ -5,6 +5,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
@@ -17,11 +18,14 @@ func fallsShort(imported, before route.Route) bool {
 // setAsideShort does for imports that came late what storing does for the rest. The points must be in order.
 func (t timeline) setAsideShort() {
 	var before *point
+	borne := false
 	for i := range t {
-		if p := &t[i]; p.short && p.kind == importedRow && before != nil && fallsShort(p.Route, before.Route) {
+		p := &t[i]
+		late := p.kind == importedRow && before != nil
+		if late && (p.short && fallsShort(p.Route, before.Route) || p.weighed && borne && !cutoff.Traced(before.Route, 0).Admits(p.Route)) {
 			p.kind, p.Mixed = asideRow, true
 		} else if p.kind != asideRow {
-			before = p
+			before, borne = p, p.source == routeset.Probed || p.borne || p.weighed && borne
 		}
 	}
 }

@@ -110,7 +110,7 @@ var stateForms = storetest.Forms{
 	"shard.marks.unsaved": nil, "shard.past.unsaved": nil, "shard.pathSet.unsaved": nil, "shard.homecomings.unsaved": nil,
 
 	"shard.State.spare": nil, "shard.State.books": nil, "shard.State.old": nil, "shard.past.lagging": nil, "shard.VantagePoint.imports": nil,
-	"shard.holdings": nil, "shard.VantagePoint.stopped": nil, "shard.VantagePoint.faded": nil, "shard.changeIndex": nil, "shard.departures": nil, "routeset.Marks": nil,
+	"shard.holdings": nil, "shard.changeIndex": nil, "shard.departures": nil, "routeset.Marks": nil,
 
 	// These lead back to what is compared elsewhere.
 	"shard.EventLedger.shard": nil, "shard.VantagePoint.table": nil, "shard.State.byName": nil,

@@ -93,6 +93,7 @@ func (a *applier) expire() {
 		maps.DeleteFunc(a.oldest, func(d day, _ route.Time) bool { return d < a.days[0] })
 		for _, vp := range a.vps {
 			vp.past.forget(a.days[0])
+			vp.forgetCuts()
 			vp.forgetWatching(a.KeptFrom())
 		}
 	}

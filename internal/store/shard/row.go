@@ -51,6 +51,8 @@ type row struct {
 	// short says that an import is Mixed only because it fell short of the route that its path had then.
 	// On an importedRow, which is not Mixed, it says that the import came late and may have. That begins with the third cluster version.
 	short bool
+	// weighed says that an import came when our probes had seen where its path ends. That begins with the fourth.
+	weighed bool
 }
 
 // storedRow is an encoded row, less its fate.
@@ -69,6 +71,7 @@ const (
 	_
 	isMixed
 	isShort
+	isWeighed
 
 	besideSourceShift = 3
 	sourceShift       = 5
@@ -134,7 +137,7 @@ func (r *row) encode(table *routeset.Table, dest route.Addr) []byte {
 		flags |= isMixed
 	}
 	w := make(blob.Writer, 0, 96)
-	w.Uint(flags | bitIf(r.short, isShort))
+	w.Uint(flags | bitIf(r.short, isShort) | bitIf(r.weighed, isWeighed))
 	if r.kind == repeatRow {
 		w.Uint(uint64(r.At))
 	}
@@ -189,7 +192,7 @@ func (s *State) decodeRow(key, value []byte, details bool) (row, error) {
 	in, dest := blob.NewReader(value), s.table.Addr(destOfKey(key))
 	fate, flags := in.Uint(), in.Uint()
 	r := row{sample: sample{fate: FateKind(fate & 7), event: event.ID(fate >> 3), source: routeset.Source(flags >> sourceShift & 3)}}
-	r.Mixed, r.short = flags&isMixed != 0, flags&isShort != 0
+	r.Mixed, r.short, r.weighed = flags&isMixed != 0, flags&isShort != 0, flags&isWeighed != 0
 	if r.kind, r.At = kindAndTime(key); r.kind == repeatRow {
 		r.At = route.Time(in.Uint())
 	} else if r.kind == droppedRow {

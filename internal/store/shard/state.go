@@ -75,6 +75,7 @@ type State struct {
 	// oldest holds, for each of those days, the earliest time in any path's row. It lacks the days of earlier releases.
 	oldest map[day]route.Time
 
+	recall    recall
 	origin    origin
 	watermark *Watermark
 	edited    uint64

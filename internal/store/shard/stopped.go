@@ -6,16 +6,15 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-// Stopped returns the tracked paths of EverCut whose stored routes are broken. The caller owns it.
-func (v *VantagePoint) Stopped() *roaring.Bitmap { return roaring.And(&v.stopped, v.Routes.Tracked()) }
+// Stopped returns the paths of EverCut whose stored routes are broken. The caller owns it.
+func (v *VantagePoint) Stopped() *roaring.Bitmap { return v.stopped.Clone() }
 
 // Faded is Stopped for the routes that end in a gap. Most lead to destinations that never answered.
-func (v *VantagePoint) Faded() *roaring.Bitmap { return roaring.And(&v.faded, v.Routes.Tracked()) }
+func (v *VantagePoint) Faded() *roaring.Bitmap { return v.faded.Clone() }
 
 func (v *VantagePoint) indexStop(d routeset.Dest, stop route.Stop) {
 	if !v.everCut.has(d) {
@@ -30,41 +29,18 @@ func (v *VantagePoint) indexStop(d routeset.Dest, stop route.Stop) {
 	}
 }
 
-func (v *VantagePoint) indexStops() {
+func (v *VantagePoint) indexStored(d routeset.Dest) {
 	var buf [route.MaxHops + 1]routeset.HopID
-	for d := range routeset.Dests(v.EverCut()) {
+	if measured, _ := v.Routes.Times(d); measured != 0 {
 		_, ending := v.Routes.HopIDs(d, buf[:0])
 		v.indexStop(d, ending.Stop())
 	}
 }
 
-// Spells visits paths, which must be in order, with the times in which they were cut off. It has at least those that reach a time.
-// They are settled unless a change still awaits its fate.
-func (s *State) Spells(vp *VantagePoint, dests []routeset.Dest, since route.Time, visit func(d routeset.Dest, spells []cutoff.Spell, settled bool)) error {
-	var older []routeset.Dest
-	read := func(d routeset.Dest, line timeline) {
-		var traces []cutoff.Trace
-		settled, overImport := true, false
-		for _, p := range line {
-			if p.kind == asideRow || p.Mixed {
-				continue
-			}
-			t := cutoff.Trace{Route: p.Route, At: p.At, Imported: p.source != routeset.Probed, Correcting: p.fate == Correction || p.fate == AwaitsFate && overImport}
-			if p.fate == InEvent {
-				t.Event = uint64(p.event)
-			}
-			traces, settled, overImport = append(traces, t), settled && p.fate != AwaitsFate, t.Imported
-		}
-		if since != 0 && len(traces) > 0 && traces[0].Stop != route.Reached {
-			older = append(older, d)
-		} else {
-			visit(d, cutoff.Spells(traces), settled)
-		}
+func (v *VantagePoint) indexStops() {
+	for d := range routeset.Dests(v.EverCut()) {
+		v.indexStored(d)
 	}
-	if err := s.timelines(vp, dests, reading{since: since}, read); err != nil || len(older) == 0 {
-		return err
-	}
-	return s.Spells(vp, older, 0, visit)
 }
 
 // Report is a round that has a path as moved. Closed is zero while it is open.

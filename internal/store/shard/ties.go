@@ -110,7 +110,7 @@ func merged(a, b point) point {
 		a.Details = b.Details
 	}
 	if a.tier = max(a.tier, b.tier); a.kind != asideRow {
-		a.short = a.short && b.short // one that has been a route stays one
+		a.short, a.weighed, a.borne = a.short && b.short, a.weighed && b.weighed, a.borne || b.borne // one that has been a route stays one
 	}
 	return a
 }

@@ -57,6 +57,8 @@ type VantagePoint struct {
 	overImported, everCut pathSet
 	// homecomings begin at cluster version 3.
 	homecomings homecomings
+	// cuts begin at cluster version 4.
+	cuts cuts
 	// stopped and faded are indexes, and are not stored.
 	stopped, faded roaring.Bitmap
 }
@@ -195,6 +197,9 @@ func (a *applier) untrack(vp *VantagePoint, paths *roaring.Bitmap) {
 	a.recordPaths(vp, a.now)
 	vp.replies.void(paths)
 	vp.overImported.drop(paths)
+	vp.pauseCuts(paths)
+	vp.stopped.AndNot(paths)
+	vp.faded.AndNot(paths)
 	for d := range routeset.Dests(roaring.And(paths, vp.Doubted())) {
 		vp.settleDoubts(d, func(Doubt) bool { return true })
 		vp.suspicions.set(d, nil)

@@ -11,5 +11,6 @@ func (s *State) Follows(version int) bool {
 func (s *State) adopt(version int) {
 	if !s.Follows(version) {
 		s.clusterVersion = version
+		s.recall.Done = s.recall.Done || version >= roster.FourthVersion && len(s.vps) == 0
 	}
 }

@@ -58,6 +58,20 @@ func (r Record) Unprobed(path uint32, since route.Time) (spans []route.Span) {
 	return spans
 }
 
+// Untracked is Unprobed for all time, with the times from each removal of the path until it had a route again.
+func (r Record) Untracked(path uint32) []route.Span {
+	spans := r.Unprobed(path, 0)
+	for _, g := range r.Paths.Gaps {
+		if g.Reason == Removed && !g.InPart && g.Paths.Contains(path) {
+			if g.To == forever {
+				g.To = 0
+			}
+			spans = append(spans, route.Span{From: g.From, To: g.To})
+		}
+	}
+	return spans
+}
+
 // eachOwn visits the wanted lapses that any of some paths have had of their own.
 func (r Record) eachOwn(paths *roaring.Bitmap, wanted func(Gap) bool, visit func(Gap)) {
 	for _, g := range r.Paths.Gaps {
