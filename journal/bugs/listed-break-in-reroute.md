@@ -1,0 +1,13 @@
+# A listed path that went dark in a reroute could get no event
+
+**Found by** a model, in an earlier review. It was a known issue.
+
+**How it showed.** The break waits 45 s for routers to converge. If the reroute was undone or the leader changed meanwhile, no event came.
+
+**Cause.** Only the leader's memory held the change, and the return from the detour overtook it.
+
+**Fix.** Each trace of a listed path looks at its [stored spell](../stored-spells.md). One that has outlasted convergence, and that no outage's event has, is taken up as a change.
+
+**What failed.** At first that change began from the spell's usual route, which was the detour. After the undo the pool took it for an echo of the return, and dropped it. It now begins from the last whole route through the hop where the path stops.
+
+**Test.** `TestAListedPathsBreakDuringARerouteOutlivesAnElectionOrAnUndo`.
