@@ -61,8 +61,8 @@ type oldRelease struct {
 	format int
 }
 
-// releases are 0.1.0 to 0.4.0.
-var releases = []oldRelease{{"format1", 1}, {"format2", 2}, {"format3", 3}, {"format3-version2", 3}}
+// releases are 0.1.0 to 0.5.0.
+var releases = []oldRelease{{"format1", 1}, {"format2", 2}, {"format3", 3}, {"format3-version2", 3}, {"format3-version3", 3}}
 
 func eachReleased(t *testing.T, test func(*testing.T, *released)) { eachOf(t, releases, test) }
 
@@ -124,12 +124,12 @@ func (r *released) expectNews(response map[string]any) {
 	vps, _ := response["vantage_points"].([]any)
 	for _, vp := range vps {
 		if vp, _ := vp.(map[string]any); vp["version"] != nil {
-			vp["version"], vp["sources"] = "", []any{}
+			vp["version"], vp["sources"], vp["packets"] = "", []any{}, ""
 		}
 	}
 	alerts, _ := response["alerts"].([]any)
 	for _, a := range alerts {
-		if a := a.(map[string]any); a["details"] != nil && r.oldRelease != releases[3] {
+		if a := a.(map[string]any); a["details"] != nil && slices.Contains(releases[:3], r.oldRelease) {
 			a["details"] = fmt.Sprint(a["details"], "\nPlanned work that is not known to explain it: CHG-1")
 		}
 	}
@@ -354,9 +354,10 @@ func formatOf(dir string) int {
 func TestAnEarlierReleasesDirectoriesOpenWhole(t *testing.T) { eachReleased(t, directoriesOpenWhole) }
 
 func TestTheLastReleasesDirectoriesOpenWholeAfterACleanStop(t *testing.T) {
-	r := unpackReleased(t, releases[len(releases)-1])
-	r.dir = filepath.Join(r.dir, "stopped")
-	directoriesOpenWhole(t, r)
+	eachOf(t, releases[3:], func(t *testing.T, r *released) {
+		r.dir = filepath.Join(r.dir, "stopped")
+		directoriesOpenWhole(t, r)
+	})
 }
 
 func directoriesOpenWhole(t *testing.T, r *released) {
