@@ -80,7 +80,6 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 		}
 	}
 	r.Origins, r.Third = p.term.Atlas.Origins(), p.term.State.Follows(roster.ThirdVersion)
-	r.Upgraded = true
 	return &r
 }
 

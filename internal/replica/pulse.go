@@ -22,7 +22,7 @@ const (
 
 var errNoPulse = errors.New("the connection has fallen silent")
 
-// pulses reports whether the link should be in HTTP/1. A server of release 0.4.0 would send it no pulse.
+// pulses reports whether the link should be in HTTP/1. A server of release 0.4.0 sends no pulse, and must be heard to be refused.
 func (l *link) pulses() bool { return l.common && l.node.Version() >= roster.ThirdVersion }
 
 func inHTTP1(t *http.Transport) *http.Transport {

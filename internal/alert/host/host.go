@@ -42,21 +42,21 @@ type Host interface {
 	Paths
 	// Among has only the paths that are chosen by their own lapses, and cross a region. Either may be nil.
 	Among(*watched.Own, *border.Region) Paths
-	// ListCutShort lists only those of an event's paths that were traced as cut off. It must wait for an upgrade's end.
+	// ListCutShort lists only those of an event's paths that were traced as cut off.
 	ListCutShort(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error)
-	// CutOff returns the paths that are cut off now, or one in so many where they are not few. Servers of the last release refuse it.
+	// CutOff returns the paths that are cut off now, or one in so many where they are not few.
 	CutOff(ctx context.Context, of *api.PathFilter, oneIn uint32) (cutoff.Set, error)
 	// Spells is CutOff for a span of time.
 	Spells(ctx context.Context, of *api.PathFilter, since, until route.Time) ([]cutoff.Path, error)
 	GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error)
 	Trace(context.Context, *api.TraceRequest) (*api.GetRouteResponse, error)
 
-	// Trails returns the traces that paths had between two times, of which the second may be zero. It has none while an upgrade rolls.
+	// Trails returns the traces that paths had between two times, of which the second may be zero.
 	Trails(ctx context.Context, paths map[route.VP][]route.Addr, since, until route.Time) ([]route.Trail, error)
 	// Lapses returns the times since some moment in which the vantage points of some paths measured nothing, and then the paths' own lapses.
 	Lapses(ctx context.Context, of *api.PathFilter, since route.Time) (map[route.VP][]watched.Lapse, error)
 	Crossing(context.Context, border.Place, func(*api.Cause) bool, *api.GetImpactRequest) (*api.GetImpactResponse, error)
-	// CountSteps returns how many paths come to some hops by each step. It must wait for an upgrade's end.
+	// CountSteps returns how many paths come to some hops by each step.
 	CountSteps(ctx context.Context, hops []route.Addr) (map[route.Step]int, error)
 	// CountCurrent estimates how many current routes take some steps, and names one of those.
 	CountCurrent(context.Context, route.Crossings) (paths int, example route.Step, err error)
@@ -69,7 +69,7 @@ type Host interface {
 	// Probing returns the vantage points that should be.
 	Probing(context.Context) ([]*api.VantagePoint, error)
 
-	// Survey asks all servers what their routers have in some prefixes. It must wait for an upgrade's end.
+	// Survey asks all servers what their routers have in some prefixes.
 	Survey(context.Context, *asn.Survey) *asn.Findings
 	UpdateDestinations(context.Context, *api.UpdateDestinationsRequest) (*api.Ack, error)
 

@@ -16,8 +16,6 @@ type Hosting struct {
 	Host   event.ID `cbor:"2,keyasint,omitempty"`
 	// Slow says that the event is on the detour of one whose repair would take other ASes some time.
 	Slow bool `cbor:"3,keyasint,omitempty"`
-	// Ending says that the event's paths are returning, and Mended is not set. Only a pool of release 0.4.0 reads it.
-	Ending bool `cbor:"6,keyasint,omitempty"`
 	// Mended says that the hops which they had lost have answered them again.
 	Mended bool `cbor:"7,keyasint,omitempty"`
 	// Home counts the traces that found a path on its route from before those events, and Abroad those that did not.

@@ -44,7 +44,7 @@ func TestARepairIsSeenIfOnlyTheLesserShardGetsThroughIt(t *testing.T) {
 		d.sight(false, emptied, pool.Votes{})
 		d.look(0, 4, 0, 1)
 		for range 20 {
-			for shard, h := range []pool.Hosting{{Mended: mended}, {Ending: true}} {
+			for shard, h := range []pool.Hosting{{Mended: mended}, {}} {
 				d.send(shard, pool.Report{Tallies: []pool.Tally{{Event: 1, Round: 1, Paths: 10_000 + 20_000*shard, Back: 4, Hosting: h}}})
 			}
 			d.pass(time.Second / 2)

@@ -115,9 +115,8 @@ func (e *Panel) vote(now route.Time, back bool) {
 }
 
 // TallyLooks adds what the pool has not had to the event's tally.
-func (e *Panel) TallyLooks(now route.Time, t *pool.Tally) {
+func (e *Panel) TallyLooks(t *pool.Tally) {
 	t.Back, t.Away, t.Hosting, t.CutOff = e.back, e.away, e.hosting.Hosting, e.cutOff
 	t.Hosting.Mended = e.proof.seen
-	t.Hosting.Ending = e.Stirring(now) && !t.Hosting.Mended
 	e.back, e.away, e.hosting.Home, e.hosting.Abroad, e.cutOff = 0, 0, 0, 0, nil
 }
