@@ -23,3 +23,4 @@ The gates of [version 3](third-version.md) in `Apply` stay, since a log of that 
 | Why a window's paths are in doubt, and how many of an event's are presumed back | `Aftermath.doubt`, `Recovery.presumed` and `most_away`. They are optional, so a notice without them keeps its JSON | Unset |
 | A shard's followers [take the leader's rows](one-descent.md) | `Descent` in a checkpoint's record, and `Descents` in a report | Replicas that differ stay so |
 | An [imported return](bugs/imported-return-as-new-route.md) is no move | Nothing | It may be the new route |
+| An alert's claim names [the routes that were lost](judged-by-its-break.md) | Keys 9 and 10 of the claim | They are stored too. A leader of 0.5.0 drops them, and the claim then goes by its refusing routers |

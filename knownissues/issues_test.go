@@ -31,8 +31,6 @@ var issues = map[string]show{
 	"stays-checked-late":        goTest("internal/lab/eval", "TestNoPathOfASmallNetworkWaitsForBudgetAfter45Seconds"),
 	"over-hop-cap":              goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 
-	"quiet-reroute-hides-outage":   goTest("internal/alert/oncall", "TestAQuietRerouteHidesNoOutageElsewhereThatIsLargeOrRefused"),
-	"outage-told-as-reroute":       goTest("internal/alert/oncall", "TestAnOutageIsNotToldAsTheRerouteThatBeginsWithIt"),
 	"listed-path-dark-in-reroute":  goTest("internal/plan", "TestAListedPathsBreakDuringARerouteOutlivesAnElectionOrAnUndo"),
 	"moved-twice-missed":           goTest("internal/plan", "TestALaterEventFindsThePathsThatAnEarlierOneOnlyInfers"),
 	"narrow-peering-late":          score("journal/bids/narrow.yaml", "reached_share", 1, 1),

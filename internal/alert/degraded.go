@@ -90,13 +90,16 @@ func (s *State) followDegradation(cfg Config, now route.Time, a *Degraded, seen 
 	d.Rules, d.AlertedAt, d.Paths, a.Message.Is = was.GetRules(), was.GetAlertedAt(), cmp.Or(d.GetPaths(), was.GetPaths()), d
 	var news []string
 	for _, rule := range cfg.DegradationRules() {
-		if !slices.Contains(seen.GetRules(), rule.Name) || slices.Contains(d.Rules, rule.Name) {
+		if !slices.Contains(seen.GetRules(), rule.Name) {
 			continue
 		}
-		d.Rules = append(d.Rules, rule.Name)
+		fresh := !slices.Contains(d.Rules, rule.Name)
+		if fresh {
+			d.Rules = append(d.Rules, rule.Name)
+		}
 		for _, r := range cfg.Receivers {
 			switch {
-			case !rule.Tells(r.Name):
+			case !rule.Tells(r.Name), !fresh && (slices.Contains(a.To, r.Name) || slices.Contains(a.Postings[rule.Name].To, r.Name) || d.GetEndedAt() != nil):
 			case r.Webhook != "":
 				a.To, news = including(a.To, r.Name), including(news, r.Name)
 			default:

@@ -149,9 +149,11 @@ func (s *State) adopt(look *Look, o *Outage) {
 	a := s.firing(o.Alert)
 	if a == nil || a.Event != 0 || look.description(o.Event) == nil || !o.Cuts.HasMostOf(o.Event) {
 		return
+	} else if !slices.ContainsFunc(o.Cuts, func(c outage.Cut) bool { return c.Event == o.Event && c.Paths == 0 && a.Claim.Meets(c) }) {
+		return
 	}
 	if a.Claim.Follow(o.Event); s.following(o.Event) == nil || s.following(o.Event).Closed != 0 {
-		a.Event = o.Event
+		a.Event, a.Told.At = o.Event, min(a.Told.At, look.At.Add(-updateEvery)) // it may have many more paths
 	}
 }
 
@@ -177,6 +179,9 @@ func (s *State) judgeOutage(cfg Config, look *Look, o *Outage) {
 	again := tally.Relapse(o.Threshold)
 	if !a.firesForOutage(o.Rule) && o.Holds || again > 0 && o.Cuts.Least().Paths >= again {
 		s.page(cfg, look, a, o)
+	}
+	if a.firesForOutage(o.Rule) && (o.Holds || a.blind(look)) { // the rule may have come to tell further webhooks
+		s.widen(cfg, now, a, []string{o.Rule}, nil)
 	}
 	if tally = a.Postings[o.Rule].Tally; tally == nil || a.blind(look) {
 		return
@@ -236,7 +241,7 @@ func (s *State) raise(cfg Config, look *Look, o *Outage) {
 }
 
 func (a *Alert) claims(o *Outage) bool {
-	return a.Claim != nil && a.Claim.Has(o.Cuts.Typical(), func(string) bool { return false })
+	return a.Claim != nil && a.Claim.HasMost(o.Cuts)
 }
 
 // openWithoutEvent starts an alert. It learns from an earlier one for the same paths how slowly they flap.

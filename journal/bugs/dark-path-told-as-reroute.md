@@ -25,3 +25,5 @@ Two known issues are left, since only the routes could tell whether a break is t
 
 - `quiet-reroute-hides-outage`. Work that takes a route away is refused by any router before it, so a refusal's place proves nothing. Judging larger shares by their own places would page for planned outages whose breaks read a hop early. Neither was tried.
 - `outage-told-as-reroute`. Where the reroute pages anyway, time still decides whose the path is.
+
+Both are since mended, and `bystander` is gone: [a path is judged by where it breaks](../judged-by-its-break.md). The tests are now in `oncall/breaks_test.go`.

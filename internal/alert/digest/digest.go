@@ -4,6 +4,7 @@ package digest
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"changewatch.dev/changewatch/api"
@@ -67,6 +68,8 @@ type move struct {
 	// cut is the last of its traces to stop short, and firstCut the first. earlier is one from before the round, whose break is not the round's.
 	cut, firstCut, earlier *route.Route
 	holds                  []Hold
+	// spared is set by Spare.
+	spared func(route.Route) bool
 	// traced is the time of its last trace, and astray says that the last to be cut short ended off its usual route.
 	traced route.Time
 	astray bool
@@ -183,5 +186,8 @@ func (m move) broken() bool {
 // fades reports whether a path's new route does not show how far it gets. A prediction that merely runs out on a detour is no sign of that.
 func (m move) fades() bool {
 	old, next := m.usual, m.new.Route
+	if m.known && m.earlier == nil && m.spares(next) && !slices.ContainsFunc(m.zones, func(z route.Zone) bool { return z.Join.Answers() }) {
+		return true // another fault stops it short of any detour
+	}
 	return m.known && route.ReachOf(old, next) == route.Untold && (m.basis == traced || next.Stop.Broken() || old.Crosses(next.Last()))
 }

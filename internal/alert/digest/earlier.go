@@ -9,6 +9,61 @@ import (
 
 // A round may move a path that something else has cut off farther along. That outage is not the round's.
 
+// Elsewhere reports whether a path's traces of some times stop at another fault than a round's.
+type Elsewhere func(dest route.Addr, usual, cut route.Route, first, last route.Time) bool
+
+// Spare takes such outages from a round, and goes before Follow.
+// If most of its traced paths have come to have one it keeps those, since only it can tell of the paths that it infers.
+func (r Round) Spare(s Sample, elsewhere Elsewhere) {
+	trails := map[Name]route.Trail{}
+	for _, t := range r.Trails {
+		trails[Name{t.VP, t.Dest}] = t
+	}
+	since := map[*move]func(route.Route) bool{}
+	spared, traced := map[Name]bool{}, map[Name]bool{}
+	for _, some := range []Sample{s, r.Others} {
+		for i := range some {
+			m, name := some[i], Name{some[i].vp, some[i].dest}
+			t := trails[name]
+			m.inherit(t)
+			test := func(cut route.Route) bool {
+				times := timesOf(t, cut, max(m.new.At, r.Began))
+				return route.ReachOf(m.usual, cut) == route.Short && elsewhere(m.dest, m.usual, cut, slices.Min(times), slices.Max(times))
+			}
+			if t.Last.Stop.Broken() && test(t.Last) {
+				some[i].spared = test
+			} else if since[&some[i]] = test; len(t.Stays) > 0 && !m.added {
+				if traced[name] = true; test(t.Stays[len(t.Stays)-1].Route) {
+					spared[name] = true
+				}
+			}
+		}
+	}
+	if Spares(len(spared), len(traced)) {
+		for m, test := range since {
+			m.spared = test
+		}
+	}
+}
+
+// timesOf returns when a trail last had a route, or else some time. One from before the round is none of its passing harm.
+func timesOf(t route.Trail, r route.Route, otherwise route.Time) []route.Time {
+	if t.Last.Equal(r) {
+		return []route.Time{never}
+	}
+	for _, stay := range slices.Backward(t.Stays) {
+		if stay.Route.Equal(r) {
+			return stay.Times
+		}
+	}
+	return []route.Time{otherwise}
+}
+
+// Spares reports whether a round does without so many of its traced paths' outages.
+func Spares(elsewhere, traced int) bool { return 2*elsewhere < traced }
+
+func (m move) spares(r route.Route) bool { return m.spared != nil && m.spared(r) }
+
 // passesBy reports whether a route gets to the break of one that was cut off, having moved on the way there.
 func passesBy(cut, moved route.Route) bool {
 	return cut.Last().Answers() && moved.Crosses(cut.Last()) && slices.ContainsFunc(route.Diff(cut, moved), func(z route.Zone) bool { return z.Join.Answers() })
@@ -32,15 +87,17 @@ func (m *move) findEarlierBreak(t route.Trail, reroute bool) {
 	if !cut.Stop.Broken() {
 		cut = m.old.Route
 	}
-	movedElsewhere := !m.known && reroute || m.known && passesBy(cut, m.new.Route) ||
+	movedElsewhere := m.spares(cut) || !m.known && reroute || m.known && passesBy(cut, m.new.Route) ||
 		slices.ContainsFunc(t.Stays, func(s route.Stay) bool { return passesBy(cut, s.Route) })
 	if route.ReachOf(m.usual, cut) == route.Short && movedElsewhere {
 		m.earlier = &cut
 	}
 }
 
-// asBefore reports whether a route stops at that earlier break.
-func (m move) asBefore(r route.Route) bool { return m.earlier != nil && sameEnd(*m.earlier, r) }
+// asBefore reports whether a route stops at that earlier break, or at any other that is not the round's.
+func (m move) asBefore(r route.Route) bool {
+	return m.earlier != nil && sameEnd(*m.earlier, r) || m.spares(r)
+}
 
 // Hold is a time in which a later round of another event has a path. New is its route in that round, if that was read.
 type Hold struct {

@@ -7,7 +7,11 @@ import (
 )
 
 // Shift is the hops that one path left, and those that it took.
-type Shift struct{ Left, Taken []route.Addr }
+type Shift struct {
+	Left, Taken []route.Addr
+	// Unrouted are all that it lacks, if it is refused for want of a route. That may have been lost at any of them.
+	Unrouted []route.Addr
+}
 
 // Shifts returns that of each path whose new route is known.
 // Where a route breaks off, only the first hop that it lacks is among them. The rest merely lie behind that one,
@@ -27,6 +31,9 @@ func (s Sample) Shifts() (all []Shift, behind map[route.Addr]bool) {
 		var shift Shift
 		for _, z := range m.zones {
 			if !z.Join.Answers() && m.new.Route.Stop.Broken() {
+				if m.new.Route.Stop == route.Unreachable && !m.new.Route.Barred() {
+					shift.Unrouted = z.Old
+				}
 				z.Old = first(z.Old)
 			}
 			if !z.Join.Answers() && m.old.Route.Stop.Broken() {

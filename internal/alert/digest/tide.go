@@ -73,6 +73,8 @@ func tidesOf(all []*move) tides {
 func (ts tides) of(m *move) *tide {
 	if t := ts[m.lostHop]; t != nil {
 		return t
+	} else if m.spares(m.new.Route) {
+		return &tide{}
 	}
 	for _, hop := range slices.Backward(m.usual.Hops) {
 		if t := ts[hop]; t != nil {

@@ -7,8 +7,8 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/alert/fault"
 	"changewatch.dev/changewatch/internal/alert/host"
-	"changewatch.dev/changewatch/internal/alert/inventory"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -37,7 +37,7 @@ func (d *Assessor) withSpells(ctx context.Context, rounds []pastRound, req *api.
 			if dark.From > p.From && p.Traced.Sub(dark.From) < cutoff.LeastSpell || dark.To.Sub(dark.From) < cutoff.LeastSpell {
 				continue // it may only have awaited the trace that found it back
 			}
-			r := pastRound{Round: &api.Round{BeganAt: wire.Stamp(dark.From), ClosedAt: wire.Stamp(dark.To), Cause: CauseAt(notes.Territory, p.Break)}}
+			r := pastRound{Round: &api.Round{BeganAt: wire.Stamp(dark.From), ClosedAt: wire.Stamp(dark.To), Cause: fault.OfSpell(notes.Territory, p).Cause()}}
 			notes.Cause(r.Cause)
 			r.Locality, r.labels = notes.Locality(r.Cause), map[string]digest.Spell{}
 			r.all = digest.Spell{Phases: []digest.Phase{{Dark: p.Paths}}, Estimated: p.Paths > 1}
@@ -67,10 +67,16 @@ func (d *Assessor) toldBy(ctx context.Context, rounds []pastRound, spells []cuto
 	slices.SortStableFunc(rounds, func(a, b pastRound) int { return cmp.Compare(b.GetPaths(), a.GetPaths()) })
 	for i, r := range rounds {
 		during := digest.Stretch{From: wire.Time(r.GetBeganAt()), To: cmp.Or(wire.Time(r.GetClosedAt()), now)}
+		its := slices.DeleteFunc(slices.Clone(spells), func(p cutoff.Path) bool { return stretchOf(p, now).To <= during.From || p.From >= during.To })
+		if len(its) > 0 && i < MostLaterRounds {
+			var err error
+			if its, err = d.atPlaceOf(ctx, r, its); err != nil {
+				return nil, err
+			}
+		}
 		var unsure []*api.Path
-		for _, p := range spells {
-			switch its := stretchOf(p, now); {
-			case its.To <= during.From || its.From >= during.To:
+		for _, p := range its {
+			switch {
 			case p.Event == r.event.GetId():
 				told[placeOf(p)] = append(told[placeOf(p)], during)
 			case i < MostLaterRounds: // the largest are asked about the paths whose changes they were not given
@@ -87,6 +93,30 @@ func (d *Assessor) toldBy(ctx context.Context, rounds []pastRound, spells []cuto
 	return told, nil
 }
 
+// atPlaceOf leaves out the spells that a round has been spared.
+func (d *Assessor) atPlaceOf(ctx context.Context, r pastRound, spells []cutoff.Path) ([]cutoff.Path, error) {
+	some, err := d.SomeOf(ctx, r.event.GetId(), r.GetNumber())
+	if err != nil {
+		return nil, err
+	}
+	round := &api.Event{Cause: r.GetCause(), BeganAt: r.GetBeganAt()}
+	if r.GetNumber() == r.event.GetRound() {
+		round.Suspects = r.event.GetSuspects()
+	}
+	place, its := fault.PlaceOf(d.Annotator().Territory, round, some), 0
+	there := slices.DeleteFunc(slices.Clone(spells), func(p cutoff.Path) bool {
+		cleared := len(p.Way.Hops) > 0 && place.Clears(p.Dest, p.Way, p.Short, p.From, p.Traced)
+		if cleared && p.Event == r.event.GetId() && p.From >= wire.Time(r.GetBeganAt()) {
+			its += int(p.Paths)
+		}
+		return cleared
+	})
+	if !digest.Spares(its, int(r.GetPaths())) {
+		return spells, nil
+	}
+	return there, nil
+}
+
 // without returns the parts of a stretch that lie outside some others, which may go on.
 func without(s digest.Stretch, others []digest.Stretch) (parts []digest.Stretch) {
 	slices.SortFunc(others, func(a, b digest.Stretch) int { return cmp.Compare(a.From, b.From) })
@@ -100,18 +130,4 @@ func without(s digest.Stretch, others []digest.Stretch) (parts []digest.Stretch)
 		parts = append(parts, s)
 	}
 	return parts
-}
-
-// CauseAt places a break. It is a guess, since a trace shows only how far it got.
-func CauseAt(t inventory.Territory, b cutoff.Break) *api.Cause {
-	end := func(hop route.Addr, routerOnly bool) *api.Suspect {
-		return &api.Suspect{Address: hop.String(), Asn: uint32(t.Origins.Of(hop)), RouterOnly: routerOnly}
-	}
-	switch {
-	case !b.After.Answers():
-		return nil
-	case b.Refused || b.Beside == b.After:
-		return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_ROUTER, Ends: []*api.Suspect{end(b.After, true)}}
-	}
-	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_LINK, Ends: []*api.Suspect{end(b.After, true), end(b.Beside, false)}}
 }

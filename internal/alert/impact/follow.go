@@ -9,6 +9,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/alert/fault"
 	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -52,10 +53,32 @@ func (d *Assessor) follow(ctx context.Context, e *api.Event, filter *api.PathFil
 	if round.Trails, err = d.Host.Trails(ctx, slices.Concat(sample, round.Others).Paths(), round.Began, round.Closed); err != nil {
 		return err
 	}
-	if round.Holds, err = d.holdsOn(ctx, e, filter, paths, sample.AnyCutOff()); err == nil {
-		sample.Follow(round)
+	if round.Holds, err = d.holdsOn(ctx, e, filter, paths, sample.AnyCutOff()); err != nil {
+		return err
 	}
-	return err
+	if sample.AnyCutOff() || slices.ContainsFunc(round.Trails, wasCutOff) {
+		some, err := d.SomeOf(ctx, e.GetId(), e.GetRound())
+		if err != nil {
+			return err
+		}
+		round.Spare(sample, fault.PlaceOf(d.Annotator().Territory, e, some).Clears)
+	}
+	sample.Follow(round)
+	return nil
+}
+
+func wasCutOff(t route.Trail) bool {
+	return t.Last.Stop.Broken() || slices.ContainsFunc(t.Stays, func(s route.Stay) bool { return s.Route.Stop.Broken() })
+}
+
+// SomeOf returns enough of a round's paths to show where its fault is.
+func (d *Assessor) SomeOf(ctx context.Context, id uint64, round uint32) ([]*api.Path, error) {
+	res, err := d.Host.GetEvent(ctx, &api.GetEventRequest{Id: id, Round: round, Top: 1})
+	if err != nil {
+		return nil, err
+	}
+	req := &api.ListPathsRequest{EventId: id, Round: round, States: host.Reported, Routes: true, OneIn: OneIn(res.GetEvent(), fault.SampleSize)}
+	return host.Draw(ctx, d.Host.ListPaths, req, fault.SampleSize)
 }
 
 // holdsOn finds when later rounds of other events had some of a round's paths, since a path counts in one round at a time.

@@ -110,6 +110,9 @@ func AddShifts(t inventory.Territory, site *alert.Site, e *api.Event, m Movement
 	pinned, guess, missed := c.GetSure() && inventory.HasPort(c), LastEnd(c), m.misses(c)
 	site.Guessed, site.Candidates = t.PlacesOf(c), m.candidates(t, e)
 	for _, shift := range m.shifts {
+		if m.left[guess] && slices.Contains(shift.Unrouted, guess) { // other paths show where its route was lost
+			shift.Left = []route.Addr{guess}
+		}
 		if missed {
 			site.Stretches = append(site.Stretches, stretch(t, shift.Left, e.GetSuspects()))
 		}

@@ -8,7 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/digest"
-	"changewatch.dev/changewatch/internal/alert/impact"
+	"changewatch.dev/changewatch/internal/alert/fault"
 	"changewatch.dev/changewatch/internal/alert/outage"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -39,7 +39,7 @@ func (l *looking) describeCuts(cuts outage.Cuts) *api.Description {
 	notes := l.Annotator()
 	d.Event = &api.Event{
 		Status: api.EventStatus_EVENT_STATUS_OPEN, FirstSeen: wire.Stamp(began), BeganAt: wire.Stamp(began), OpenedAt: wire.Stamp(l.now),
-		Effect: digest.Effect(0, d.GetAll(), n, labels.shares(), dests.shares()), Cause: impact.CauseAt(notes.Territory, cuts.Typical().Break),
+		Effect: digest.Effect(0, d.GetAll(), n, labels.shares(), dests.shares()), Cause: fault.OfSpell(notes.Territory, cuts.Typical().Path).Cause(),
 		Tally: &api.Tally{Reported: n, VantagePoints: uint32(len(vps))},
 	}
 	notes.Events(d.Event)

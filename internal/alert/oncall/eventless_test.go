@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -177,12 +179,14 @@ func TestHostsThatKeepGoingAwayRaiseOnlySoManyAlerts(t *testing.T) {
 	}
 }
 
-func TestOutagesWithNoEventThatAreFoundTogetherPageOnce(t *testing.T) {
-	s := newScene(t, cut)
-	s.vanish(5, 2)
-	s.vanish(5, 6)
-	s.run(time.Minute)
-	s.expect("opened")
+func TestOutagesWithNoEventThatAreFoundTogetherPageOnceForEachPlace(t *testing.T) {
+	for router, want := range map[int]string{2: "opened", 6: "opened opened"} {
+		s := newScene(t, cut)
+		s.vanish(5, 2)
+		s.vanish(5, router)
+		s.run(time.Minute)
+		s.expect(want)
+	}
 }
 
 func TestAPathThatFlapsSlowlyPagesTwiceAtMost(t *testing.T) {
@@ -242,4 +246,74 @@ func TestAHostThatIsDownHidesNoLaterEventThatCrossesItsPath(t *testing.T) {
 	s.truth = truth
 	s.run(20 * time.Second)
 	s.expect("opened opened")
+}
+
+func TestADeadHostsAlertDoesNotTakeALaterOutageOfAnotherRule(t *testing.T) {
+	s := newScene(t, alert.Rule{Name: "host", VantagePoint: "ams", MinUnreachable: 1}, alert.Rule{Name: "large", MinUnreachable: 20})
+	down := s.vanish(1, 6)[0]
+	down.OldRoute.Hops = s.way(1, 2, 3, 6, 7, 99).GetHops()
+	s.run(2 * time.Minute)
+	dark := s.way(1, 2)
+	dark.Stop = api.Stop_STOP_DARK
+	s.move("fra", 30, down.GetOldRoute(), dark)
+	down.Route, s.paths, s.loose = dark, append(s.paths, down), nil
+	s.run(time.Minute)
+	if a := s.expect("opened opened")[1].GetAlert(); !slices.Contains(a.GetRules(), "large") {
+		t.Errorf("the second page is for %v", a.GetRules())
+	}
+}
+
+func TestTwoRulesShareAPageOnlyForOnePlace(t *testing.T) {
+	for router, want := range map[int]string{2: "opened updated", 6: "opened opened"} {
+		s := newScene(t, alert.Rule{Name: "bank", VantagePoint: "ams", MinUnreachable: 1}, alert.Rule{Name: "shop", VantagePoint: "fra", MinUnreachable: 1})
+		s.vanish(1, 2)
+		s.run(10 * time.Second)
+		p := s.vanish(1, router)[0]
+		p.VantagePoint = "fra"
+		s.run(10 * time.Second)
+		p.Route = proto.CloneOf(p.GetRoute())
+		p.Route.MeasuredAt = wire.Stamp(s.now)
+		s.run(40 * time.Second)
+		s.expect(want)
+	}
+}
+
+func TestAWebhookThatIsAddedDuringAnOutageIsToldOfIt(t *testing.T) {
+	s := newScene(t, bank)
+	cfg := s.watcher.setup.Load()
+	cfg.Receivers[0].Name = "old"
+	dark := s.vanish(1, 2)
+	s.run(time.Minute)
+	cfg.Receivers = append(cfg.Receivers, alert.Receiver{Name: "pager", Webhook: "y"})
+	s.run(time.Minute)
+	s.repair(dark)
+	s.run(recountEvery + pastHold)
+	s.expect("opened closed")
+}
+
+func TestAPortThatFlapsPagesOnceThoughItMakesASecondEvent(t *testing.T) {
+	for blamed, want := range map[string]string{"LINK r3 p4": "opened", "LINK r2 p3": "opened opened"} {
+		s := newScene(t, cut)
+		s.move("ams", 10, s.way(2, 3, 4, 5, 99), s.way(2))
+		s.event.Cause = causeOf("LINK r3 p4")
+		s.run(20 * time.Second)
+		s.mend(s.paths)
+		s.end(undone)
+		s.run(20 * time.Second)
+		s.sequel(s.paths)
+		for _, p := range s.paths {
+			p.OldRoute, p.NewRoute, p.Route = s.way(2, 3, 4, 5, 99), s.way(2, 3), s.way(2, 3)
+		}
+		s.event.Cause, s.backBetween = causeOf(blamed), true
+		s.run(20 * time.Second)
+		var pages []string
+		for _, n := range s.state().Waiting("pager") {
+			if n.GetKind() == api.NoticeKind_NOTICE_KIND_OPENED {
+				pages = append(pages, "opened")
+			}
+		}
+		if got := strings.Join(pages, " "); got != want {
+			t.Errorf("with the second event at %s, the webhook is told %q", blamed, got)
+		}
+	}
 }

@@ -12,7 +12,6 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/host"
-	"changewatch.dev/changewatch/internal/alert/impact"
 	"changewatch.dev/changewatch/internal/alert/inventory"
 	"changewatch.dev/changewatch/internal/alert/outage"
 	"changewatch.dev/changewatch/internal/alert/summons"
@@ -30,8 +29,6 @@ const (
 	retraceAfter = 35 * time.Second
 	// sampleHits is how many of a sample's paths must be cut off to match a rule, which puts the count within a quarter.
 	sampleHits = 64
-	// An event takes converging to show its effect. It is a reroute while under one in mostlyArrive of its paths are cut off.
-	converging, mostlyArrive = 20 * time.Second, 20
 )
 
 // ruling is the work of one look on one rule.
@@ -44,8 +41,6 @@ type ruling struct {
 	claimants []*alert.Alert
 	events    map[uint64]*api.Event
 	tolls     map[uint64]*toll
-	// measured counts the rule's paths that are cut off, by the event that reports them.
-	measured map[uint64]uint32
 	// Paths that were cut off before from are no news, and traces before fresh confirm nothing.
 	from, fresh route.Time
 }
@@ -87,10 +82,6 @@ func (r *ruling) cuts() (cuts outage.Cuts, err error) {
 			return nil, err
 		}
 	}
-	r.measured = map[uint64]uint32{}
-	for _, p := range set.Paths {
-		r.measured[p.Event] += p.Paths
-	}
 	byEvent, passed := map[uint64]outage.Cuts{}, map[uint64]uint32{}
 	for _, p := range set.Paths {
 		byEvent[p.Event] = append(byEvent[p.Event], r.cutOf(p))
@@ -112,85 +103,6 @@ func (r *ruling) cuts() (cuts outage.Cuts, err error) {
 	}
 	cuts.InferOnce()
 	return cuts, r.noteLost(set.LostAt)
-}
-
-// cutOf judges a path by its own traces.
-func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
-	const earlySign = 5 * time.Minute
-	notes, e := r.notes, r.events[p.Event]
-	name := func(hop route.Addr) string {
-		switch {
-		case !hop.Answers():
-			return ""
-		case hop.Local() && !notes.Inventory.Listed(hop):
-			return fmt.Sprint(hop, " at ", p.VP)
-		}
-		return hop.String()
-	}
-	c := outage.Cut{Path: p, At: name(p.After), Next: name(p.Beside), Each: p.Weight / float64(p.Paths)}
-	if e != nil && p.From < wire.Time(e.GetBeganAt()).Add(-earlySign) { // the event only found it so
-		c.Event, c.Earlier, e = p.Earlier, 0, r.events[p.Earlier]
-	}
-	for r.bystander(e, c) {
-		c.Event, c.Earlier, e = c.Earlier, 0, r.events[c.Earlier]
-	}
-	if e.GetClosedAt() != nil && p.From > wire.Time(e.GetClosedAt()) { // only its place can tell whether the event has left it so
-		c.Event, c.Earlier, e = 0, c.Event, nil
-	}
-	if c.Began, c.Closed = wire.Time(e.GetBeganAt()), wire.Time(e.GetClosedAt()); e != nil {
-		c.Quiet = r.quiet(e) || p.From < r.from && e.GetClosedAt() != nil
-		c.Ripe = r.cfg.Ripe(e, r.now.Std()) && p.Traced > wire.Time(e.GetClosedAt())
-	} else {
-		c.Quiet = r.quietAlone(c)
-		c.Ripe = r.now.Sub(p.From) >= r.cfg.Waits()+eventAwaited
-	}
-	if c.Ripe && r.confirmed(c) {
-		c.Sure = float64(p.Paths)
-	}
-	return c
-}
-
-// bystander reports whether an event has only moved a path that something else has cut off: it did not begin with the spell,
-// and nearly all its paths arrive. journal/bugs/dark-path-told-as-reroute.md has the reasons.
-func (r *ruling) bystander(e *api.Event, c outage.Cut) bool {
-	if e == nil || e.GetClosedAt() != nil || r.claimed(e.GetId()) {
-		return false
-	}
-	// Time alone is too little to keep a page back, if packets vanish where the rule would page. A refusal may come from any router on the way.
-	began := wire.Time(e.GetBeganAt())
-	if together := c.Through.Sub(began) < converging && began.Sub(c.From) < converging; together && (c.Refused || !r.quiet(e) || r.quietAlone(c)) {
-		return false
-	}
-	d, err := remember(r.looking, about(e, description, ""), describeEvery, func() (*api.Description, error) {
-		return r.DescribeEvent(r.ctx, &api.DescribeEventRequest{Id: e.GetId()})
-	})
-	return err == nil && mostlyArrive*max(d.GetAll().GetUnreachable(), r.measured[e.GetId()]) < d.GetAll().GetPaths()
-}
-
-// quiet reports whether an event's paths are no news to the rule.
-func (r *ruling) quiet(e *api.Event) bool {
-	return !r.notes.Concerns(r.rule, e.GetCause()) || r.excused(e)
-}
-
-// quietAlone is quiet for a path that goes by its own break.
-func (r *ruling) quietAlone(c outage.Cut) bool {
-	cause := impact.CauseAt(r.notes.Territory, c.Break)
-	return !r.notes.Concerns(r.rule, cause) || r.excusedAlone(c, cause) || c.From < r.from
-}
-
-func (r *ruling) excused(e *api.Event) bool {
-	sight, t := r.sights[e.GetId()], r.tolls[e.GetId()]
-	return r.state.ExcusesOutage(cmp.Or(sight, &alert.Sight{Event: e}), r.now) && (t == nil || !t.onDetour)
-}
-
-func (r *ruling) excusedAlone(c outage.Cut, cause *api.Cause) bool {
-	if !slices.ContainsFunc(r.state.Windows, func(w *alert.Window) bool { return w.AllowsOutages(r.now) }) {
-		return false
-	}
-	t := r.notes.Territory
-	site := alert.Site{Places: append(t.PlacesOf(cause), t.NetworksOf(cause)...), VantagePoints: []string{string(c.VP)}, Scopes: r.scopes(t.Inventory)}
-	site.Places = append(site.Places, alert.Place{Addr: c.Dest, AS: uint32(c.Origin)})
-	return r.state.ExcusesCut(site, c.From, r.now)
 }
 
 func (r *ruling) matches(cuts outage.Cuts, size outage.Size) bool {
@@ -302,7 +214,8 @@ func (r *ruling) confirm(doubtful []outage.Cuts) {
 				wanted[host.Place{VP: string(c.VP), Dest: c.Dest.String()}] = c
 			}
 		}
-		for _, id := range cuts.Events() {
+		for _, c := range cuts {
+			id := cmp.Or(c.Event, c.InferredBy)
 			if e, t := r.events[id], r.tolls[id]; t != nil && e.GetClosedAt() == nil && !drawn[id] {
 				drawn[id] = true
 				r.Summons.CallSince(fmt.Sprint("rule ", r.rule.Name, " draw ", id), t.draw.next(t.inferred, r.now), summons.Most, wire.Time(e.GetBeganAt()))
@@ -321,9 +234,9 @@ func (r *ruling) again(asker string, cuts outage.Cuts) {
 	}
 }
 
-// confirmed reports whether a second trace has lately found a path cut off, and since its event's end, if it has had one.
+// confirmed reports whether a second trace has lately found a path cut off: since its event's end, if it has had one, and since others found a way round.
 func (r *ruling) confirmed(c outage.Cut) bool {
-	return c.Confirmed() && c.Traced >= r.fresh && c.Traced > wire.Time(r.events[c.Event].GetClosedAt())
+	return c.Confirmed() && c.Traced >= max(r.fresh, c.Since.Add(cutoff.LeastSpell)) && c.Traced > wire.Time(r.events[c.Event].GetClosedAt())
 }
 
 // retrace looks for the repair of the paths that no open event looks after, less often as their outage ages.

@@ -296,7 +296,7 @@ func (s *scene) CutOff(_ context.Context, f *api.PathFilter, _ uint32) (set cuto
 		if len(spells) == 0 || s.catalog.Rules().Excludes(name.Dest) || spells[len(spells)-1].To != 0 {
 			continue
 		}
-		p := cutoff.Path{VP: name.VP, Dest: name.Dest, Origin: s.origin, Spell: spells[len(spells)-1], Paths: 1, Weight: 1}
+		p := cutoff.Path{VP: name.VP, Dest: name.Dest, Origin: cmp.Or(s.origin, s.catalog.Origins().Of(name.Dest)), Spell: spells[len(spells)-1], Paths: 1, Weight: 1}
 		for _, e := range h.events {
 			if e != nil && (e.GetClosedAt() == nil || p.From < wire.Time(e.GetClosedAt()) || p.Through <= wire.Time(e.GetBeganAt())) {
 				p.Event, p.Earlier = e.GetId(), cmp.Or(p.Earlier, p.Event)

@@ -13,7 +13,6 @@ import (
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/digest"
 	"changewatch.dev/changewatch/internal/alert/host"
-	"changewatch.dev/changewatch/internal/alert/impact"
 	"changewatch.dev/changewatch/internal/alert/outage"
 	"changewatch.dev/changewatch/internal/alert/recovery"
 	"changewatch.dev/changewatch/internal/route"
@@ -108,28 +107,35 @@ func (r *ruling) withToll(e *api.Event, cuts outage.Cuts, found uint32) (outage.
 		return cuts, err
 	}
 	r.tolls[id] = &t
-	var own outage.Cuts
+	var own, strays outage.Cuts
 	for i, c := range cuts {
 		if cuts[i] = r.cutOf(c.Path); c.Event == id {
 			own = append(own, cuts[i])
 		} else {
-			cuts[i], found = c, found+c.Paths
+			cuts[i], found, strays = c, found+c.Paths, append(strays, c)
 		}
 	}
-	measured, more := own.Measured(), cuts.Typical()
-	if measured > 0 {
-		more = own.Typical()
-	}
+	measured, more := own.Measured(), own.Typical()
 	less := func(n uint32) uint32 { return n - min(n, found) }
+	if like := strays.Typical(); open && measured == 0 && like.Paths > 0 && like.Event == 0 && !r.claimed(id) {
+		share, err := r.share(e, t.draw) // what it infers from those paths breaks where they do
+		like.InferredBy, like.Paths, like.Inferred, like.Sure, like.Each = id, 0, less(t.now), 0, t.each
+		if like.Ripe {
+			like.Sure, like.Ripe = float64(like.Inferred)*share, false
+		}
+		return r.adding(cuts, like, 0), err
+	}
 	more.Event, more.Paths, more.Sure, more.Ripe, more.Each = id, 0, 0, false, t.each
 	more.Began, more.Closed = wire.Time(e.GetBeganAt()), wire.Time(e.GetClosedAt())
 	if i := slices.IndexFunc(r.claimants, func(a *alert.Alert) bool { return slices.Contains(a.Parts, id) }); i >= 0 && len(cuts) == 0 {
 		more.Earlier = r.claimants[i].Event
 	}
-	more.Quiet = r.quiet(e)
+	if measured == 0 {
+		more.Quiet = r.quiet(e)
+	}
 	switch {
 	case open:
-		t.outdated = t.now < measured/2 && impact.OneIn(e, host.SampleSize) > 1
+		t.outdated = t.now < measured/2 && host.OneIn(e, host.SampleSize) > 1
 		more.Inferred = less(t.now) - min(less(t.now), measured)
 		if r.claimed(id) {
 			more.Inferred = less(max(t.most, t.now)) - min(less(max(t.most, t.now)), measured)

@@ -14,6 +14,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/fault"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
@@ -76,6 +77,7 @@ const (
 	trackedInReserve
 	weightOfPaths
 	tollOfRound
+	pathsOfPlace
 	drawOfRound
 	shiftsOfPaths
 	scopeOfHops
@@ -106,6 +108,7 @@ type looking struct {
 	now, since     route.Time
 	look           *alert.Look
 	sights         map[uint64]*alert.Sight
+	places         map[uint64]*fault.Place
 	followedEvents map[uint64]*api.Event
 	// outageRules are, by event, those under which it has an outage to be told of.
 	outageRules map[uint64][]string
@@ -155,6 +158,7 @@ func (w *watcher) step(ctx context.Context) error {
 	l := &looking{
 		Desk: w.reading, known: w.asked, asked: map[question]answer{}, ctx: ctx, cfg: w.setup.Load(), state: state,
 		now: now, since: state.SinceWhole(now), look: look, sights: map[uint64]*alert.Sight{}, unread: map[uint64]error{}, outageRules: map[uint64][]string{},
+		places: map[uint64]*fault.Place{},
 	}
 	if w.asked = l.asked; len(silent) > 0 {
 		l.since = state.Since(now)

@@ -11,7 +11,7 @@ import (
 const (
 	// mostNames bounds each of a claim's lists, since all alerts are written at each change of any.
 	mostNames = 128
-	// forming is how long a claim follows its paths to further places. A later fault may take them there too, and must page.
+	// forming is how long a claim follows its events' paths to further places. A later fault may take them there too, and must page.
 	forming = 30 * time.Second
 )
 
@@ -29,19 +29,11 @@ type Claim struct {
 	Later []string `cbor:"6,keyasint,omitempty"`
 	// Refusers are those of the Hops that refuse.
 	Refusers []string `cbor:"8,keyasint,omitempty"`
+	// Routes name the networks to which routes were lost and the places blamed, and Unrouted the destinations. Release 0.5.0 drops them.
+	Routes   []string `cbor:"9,keyasint,omitempty"`
+	Unrouted []string `cbor:"10,keyasint,omitempty"`
 	// Rest says that it has every cut that no event has, since its rule has as many alerts for those as it may.
 	Rest bool `cbor:"7,keyasint,omitempty"`
-}
-
-// link names a link by its far end, since paths come to the near one by any of its ports. It is "" for a refusal, which any router that lacks a route sends.
-func (c Cut) link() string {
-	switch {
-	case c.Refused || c.At == "":
-		return ""
-	case c.Next == c.At:
-		return "past " + c.At
-	}
-	return c.Next
 }
 
 func (c Cut) outlastsEvent() bool {
@@ -64,42 +56,76 @@ func (cl *Claim) Follow(event uint64) { cl.Events = with(cl.Events, event) }
 func (cl *Claim) Extend(cuts Cuts, now route.Time) {
 	sure := cuts.those(func(c Cut) bool { return c.Sure > 0 }).Events()
 	for _, c := range cuts {
+		if c.Paths == 0 && !c.Untold && slices.Contains(sure, c.Event) && cl.Meets(c) {
+			cl.Follow(c.Event)
+		}
+	}
+	for _, c := range cuts {
+		young := now.Sub(cl.Told) <= forming
 		switch {
 		case c.Untold, now != cl.Told && c.outlastsEvent(): // it may have met the next fault
-		case now.Sub(cl.Told) <= forming:
-			if c.Refused {
-				cl.Refusers = with(cl.Refusers, c.At)
-			}
-			if cl.Hops, cl.Links = with(cl.Hops, c.At), with(cl.Links, c.link()); c.Event == 0 {
-				cl.Dests = with(cl.Dests, c.Dest.String())
-			}
-		case has(cl.Hops, c.At):
-			cl.Links = with(cl.Links, c.link())
+		case now == cl.Told || young && (has(cl.Events, c.Event) || cl.atRouter(c)):
+			cl.learn(c)
+		case cl.atRouter(c):
+			cl.Links = with(cl.Links, c.Link)
 		case has(cl.Events, c.Event):
 			cl.Later = with(cl.Later, c.At)
-		}
-		spread := !c.Refused && !has(cl.Events, c.Earlier)
-		if c.Paths == 0 && !c.Untold && slices.Contains(sure, c.Event) && (spread || c.Began <= cl.Told || len(cl.Events) == 0) {
-			cl.Follow(c.Event)
 		}
 	}
 }
 
+func (cl *Claim) learn(c Cut) {
+	cl.Hops, cl.Links = with(with(cl.Hops, c.At), c.Router), with(cl.Links, c.Link)
+	if c.Refused {
+		cl.Refusers = with(cl.Refusers, c.At)
+	}
+	if c.Unrouted && c.Link == "" {
+		cl.Routes, cl.Unrouted = with(with(cl.Routes, c.Blamed), c.Routes), with(cl.Unrouted, c.Dest.String())
+	}
+	if c.Event == 0 {
+		cl.Dests = with(cl.Dests, c.Dest.String())
+	}
+}
+
+func (cl *Claim) atRouter(c Cut) bool { return has(cl.Hops, c.At) || has(cl.Hops, c.Router) }
+
+// Meets reports whether the event of a cut that it has is about the same fault. One that began since the page, anywhere else,
+// is another fault on the same paths.
+func (cl *Claim) Meets(c Cut) bool {
+	return c.Began <= cl.Told || c.Link != "" && !has(cl.Events, c.Earlier) && (has(cl.Links, c.Link) || cl.atRouter(c))
+}
+
 // Has reports whether a cut is part of the claim's outage. dead says whether a hop passes no path at all.
 func (cl *Claim) Has(c Cut, dead func(hop string) bool) bool {
-	// Only an event can show that a refusal is another fault's. A router that is short of refusals makes its paths end a hop early.
-	refusedSoon := c.Event == 0 && c.From.Sub(cl.Told) < Together && (c.Refused && has(cl.Hops, c.At) || !c.Refused && has(cl.Refusers, c.Next) || c.Refused && has(cl.Links, c.At))
-	switch age := cl.Told.Sub(c.From); {
-	case has(cl.Events, c.Event), has(cl.Links, c.link()), refusedSoon:
+	switch {
+	case has(cl.Events, c.Event), has(cl.Links, c.Link), cl.lacksRoute(c), c.Event == 0 && cl.Rest:
 		return true
-	case has(cl.Events, c.Earlier) && (has(cl.Hops, c.At) || has(cl.Later, c.At) || c.At == "" || len(cl.Hops) == mostNames):
+	case has(cl.Events, c.Earlier) && (cl.atRouter(c) || has(cl.Later, c.At) || c.At == "" || len(cl.Hops) == mostNames):
 		return true
-	case has(cl.Hops, c.At) && (age >= 0 || !c.Refused && dead(c.At)):
-		return true
-	case c.Event == 0 && (cl.Rest || len(cl.Events) == 0 && age >= 0 && age < forming):
+	case cl.atRouter(c) && c.At != "" && !c.Refused && (len(cl.Links) == mostNames && c.From <= cl.Told || dead(c.At)):
 		return true
 	}
 	return c.Paths > 0 && len(cl.Dests) > 0 && (c.Event == 0 || c.From <= cl.Told) && has(cl.Dests, c.Dest.String())
+}
+
+// lacksRoute reports whether a cut may be for want of the routes that the claim's paths have lost. The router that misses them
+// tells nothing: it changes as routers converge, and one refuses the packets of every customer.
+func (cl *Claim) lacksRoute(c Cut) bool {
+	routes := has(cl.Routes, c.Routes)
+	again := has(cl.Unrouted, c.Dest.String()) || routes && len(cl.Unrouted) == mostNames
+	if c.Unrouted && c.Link == "" && again && (c.Event == 0 || has(cl.Routes, c.Blamed)) {
+		return true
+	}
+	// A router that is short of refusals makes its paths end a hop early. Only an event can show that more of a network's routes are another fault's.
+	refuser := c.Link == "" && (cl.atRouter(c) || has(cl.Links, c.At)) || !c.Refused && has(cl.Refusers, c.Next)
+	unnamed := len(cl.Routes) == mostNames || len(cl.Routes) == 0 && (len(cl.Refusers) > 0 || has(cl.Links, c.At))
+	return c.Event == 0 && refuser && (routes || unnamed) && c.From.Sub(cl.Told) < Together
+}
+
+// HasMost reports whether it has most of an outage's paths.
+func (cl *Claim) HasMost(cuts Cuts) bool {
+	own := cuts.those(func(c Cut) bool { return cl.Has(c, func(string) bool { return false }) })
+	return 2*own.Most().Paths > cuts.Most().Paths || len(own) == len(cuts)
 }
 
 func has[T cmp.Ordered](sorted []T, value T) bool {

@@ -26,6 +26,18 @@ type Cut struct {
 	cutoff.Path
 	// At and Next name After and Beside, since a private address is another router at each vantage point.
 	At, Next string
+	// Router is At's, by whichever address it answers. Link names the link on which packets stop by its far end,
+	// since paths come to the near one by any of its ports. It is "" if they may only lack a route.
+	Router, Link string
+	// Unrouted says that the break may be anywhere ahead, where the Routes to some network were lost. Its event has Blamed one such place.
+	Unrouted       bool
+	Routes, Blamed string
+	// Since is when other paths found a way round the event that reports it. Only a later trace shows that it has a fault of its own.
+	Since route.Time
+	// Apart says that an event reports it, and is known to be at another place.
+	Apart bool
+	// InferredBy is set in place of Event, if that infers paths which break somewhere else.
+	InferredBy uint64
 	// Inferred are the event's paths that are taken to be cut off, or not seen to be back. They can hold an alert.
 	Inferred uint32
 	// Sure is how many of its paths can raise one, and Each their mean weight.
@@ -190,7 +202,7 @@ func (r Rule) Divide(cuts Cuts, claims []*Claim, followed []uint64, now route.Ti
 	return d
 }
 
-// find takes outages out of some cuts, the largest first. Those that have no event make one, since nothing tells them apart.
+// find takes outages out of some cuts, the largest first. Those that have no event make one if they share a path.
 func (r Rule) find(cuts Cuts, now route.Time) (found, doubtful []Cuts, rest Cuts) {
 	var matching []Cuts
 	for _, group := range r.groups(cuts, now) {
@@ -204,14 +216,24 @@ func (r Rule) find(cuts Cuts, now route.Time) (found, doubtful []Cuts, rest Cuts
 		return nil, doubtful, cuts
 	}
 	best := slices.MaxFunc(matching, func(a, b Cuts) int { return cmp.Compare(a.Least().Paths, b.Least().Paths) })
-	if best.Event() == 0 {
-		best = slices.Concat(slices.DeleteFunc(matching, func(group Cuts) bool { return group.Event() != 0 })...)
-	}
 	claim, own := &Claim{}, map[name]bool{}
-	claim.Add(best, now)
 	for _, c := range best {
 		own[c.name()] = true
 	}
+	for grew := best.Event() == 0; grew; {
+		grew = false
+		for _, group := range matching {
+			further := group.those(func(c Cut) bool { return !own[c.name()] })
+			if group.Event() != 0 || len(further) == 0 || len(further) == len(group) {
+				continue
+			}
+			best, grew = slices.Concat(best, further), true
+			for _, c := range further {
+				own[c.name()] = true
+			}
+		}
+	}
+	claim.Add(best, now)
 	has := func(c Cut) bool { return own[c.name()] || claim.Has(c, r.Dead) }
 	found, doubtful, rest = r.find(cuts.those(func(c Cut) bool { return !has(c) }), now)
 	return slices.Insert(found, 0, cuts.those(has)), doubtful, rest
@@ -265,7 +287,7 @@ func (r Rule) addBeside(told []Cuts, claims []*Claim, rest Cuts, now route.Time)
 		if r.Matches(told[i], told[i].Most()) {
 			continue
 		}
-		beside := rest.those(func(c Cut) bool { return !c.Over && (r.Whole || has(claim.Hops, c.At) && c.addsUp(now)) })
+		beside := rest.those(func(c Cut) bool { return !c.Over && (r.Whole || claim.atRouter(c) && c.addsUp(now)) })
 		for j := range beside {
 			beside[j].Untold = true
 		}
@@ -282,10 +304,10 @@ func (c Cut) addsUp(now route.Time) bool { return !c.Refused && !c.AtEnd || now.
 // groups returns the cuts of each event, last hop, origin and destination. One cut may be in several.
 func (r Rule) groups(cuts Cuts, now route.Time) (groups []Cuts) {
 	type key struct {
-		event  uint64
-		hop    string
-		origin route.ASN
-		all    bool
+		event      uint64
+		hop        string
+		origin     route.ASN
+		all, apart bool
 	}
 	index := map[key]int{}
 	add := func(k key, c Cut) {
@@ -305,7 +327,7 @@ func (r Rule) groups(cuts Cuts, now route.Time) (groups []Cuts) {
 			add(key{all: true}, c)
 			continue
 		case c.addsUp(now):
-			add(key{hop: c.At}, c)
+			add(key{hop: c.Router, apart: c.Apart && c.Unrouted}, c)
 		}
 		if add(key{event: c.Event}, c); c.Paths > 0 && c.Origin != 0 && !c.AtEnd && now.Sub(c.From) < Together {
 			add(key{origin: c.Origin}, c)

@@ -240,3 +240,13 @@ func TestACauseIsOnlyGuessedWhileARivalGivesTheSameReplies(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterThatBarsPacketsIsTheirPlace(t *testing.T) {
+	e := evidence("20 21 22 31 32 33 > 20 21 refused", "20 21 22 31 32 34 > 20 21 refused", "20 21 22 41 42", "20 21 23 51 52")
+	for i := range e.Moves {
+		e.Moves[i].New.Code = 13
+	}
+	if found, _ := locate.Locate(e, locate.Finding{}); !strings.HasSuffix(spell(found), "router 21") {
+		t.Errorf("it is %s", spell(found))
+	}
+}

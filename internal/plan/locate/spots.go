@@ -79,7 +79,9 @@ func newSurvey(e *Evidence) *survey {
 	for _, m := range e.Moves {
 		w := math.Sqrt(math.Sqrt(m.Paths)) // a rare kind of move tells nearly as much as a common one
 		s.weights, s.paths, all = append(s.weights, w), s.paths+m.Paths, all+w
-		if last := s.routers.of(m.New.At(len(m.New.Hops)))[0]; m.New.Stop == route.Unreachable || m.vanishes() && ends[last] != route.Unreachable {
+		if last := s.routers.of(m.New.At(len(m.New.Hops)))[0]; m.New.Barred() {
+			ends[last] = route.Dark
+		} else if m.New.Stop == route.Unreachable || m.vanishes() && ends[last] != route.Unreachable {
 			ends[last] = m.New.Stop
 		}
 	}
@@ -92,6 +94,8 @@ func newSurvey(e *Evidence) *survey {
 			s.longer += s.weights[i] * float64(cmp.Compare(len(z.New), len(z.Old)))
 		} else if s.cut += s.weights[i]; m.vanishes() {
 			s.vanish(i, ends)
+		} else if m.New.Barred() { // the router has a route, and says that it stops the packets itself
+			s.note(i, place{shape: router, deed: vanished, hop: s.routers.of(m.New.Last())[0]}, m.New, len(m.New.Hops))
 		} else if m.New.Stop == route.Unreachable {
 			s.refuse(i, slices.Index(m.Old.Hops, m.New.At(len(m.New.Hops)))+1)
 		} else if m.New.Stop == route.Loop {
@@ -100,6 +104,9 @@ func newSurvey(e *Evidence) *survey {
 	}
 	s.oneBreak = slices.ContainsFunc(s.spots, func(at *spot) bool { return at.weight > 0.5 })
 	for i, m := range e.Moves {
+		if m.cut() && m.New.Barred() {
+			continue
+		}
 		s.walk(i, left, m.Old, m.Zone.OldAt, len(m.Zone.Old))
 		if !m.cut() {
 			s.walk(i, joined, m.New, m.Zone.NewAt, len(m.Zone.New))

@@ -7,6 +7,8 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -143,11 +145,82 @@ func TestAQuietRerouteHidesNoBlackHoleElsewhereThatBeginsWithIt(t *testing.T) {
 			if summary := s.expect("opened")[0].GetSummary(); !strings.HasPrefix(summary, "Outage: 3 paths unreachable") || !strings.Contains(summary, "192.0.2.66") {
 				t.Error(summary)
 			}
-			for _, stop := range []api.Stop{api.Stop_STOP_DARK, api.Stop_STOP_UNREACHABLE} { // the work's own
+			// Packets that vanish on the link are the work's own. A router that has a way round it refuses them for some other reason.
+			for stop, want := range map[api.Stop]string{api.Stop_STOP_DARK: "", api.Stop_STOP_UNREACHABLE: "opened"} {
 				s = begin(t)
 				s.drainAndCut(3, stop, 2)
-				s.expect("")
+				s.expect(want)
 			}
 		})
+	}
+}
+
+func TestAQuietRerouteHidesNoOutageElsewhereThatIsLargeOrRefused(t *testing.T) {
+	for name, begin := range quietOfDrains {
+		for stop, paths := range map[api.Stop]int{api.Stop_STOP_DARK: 10, api.Stop_STOP_UNREACHABLE: 3} {
+			t.Run(name+" "+api.Name(stop), func(t *testing.T) {
+				s := begin(t)
+				s.drainAndCut(paths, stop, 2, 7, 66)
+				s.expect("opened")
+			})
+		}
+	}
+}
+
+func TestAnOutageIsNotToldAsTheRerouteThatBeginsWithIt(t *testing.T) {
+	s := newScene(t, bank)
+	s.drainAndCut(3, api.Stop_STOP_DARK, 2, 7, 66)
+	if summary := s.expect("opened")[0].GetSummary(); !strings.Contains(summary, "192.0.2.66") {
+		t.Error(summary)
+	}
+}
+
+func TestARoutersWindowExcusesItsSingleHomedCustomer(t *testing.T) {
+	s := newScene(t, cut)
+	if err := s.plan(&api.Window{Hops: []string{"192.0.2.8"}, AllowUnreachable: true}); err != nil {
+		t.Fatal(err)
+	}
+	s.truth = map[*api.Path]*api.Route{}
+	s.move("ams", 6, s.way(1, 3, 8, 20, 99), &api.Route{Stop: api.Stop_STOP_DARK, MeasuredAt: wire.Stamp(s.now.Add(time.Second))})
+	s.move("ams", 150, s.way(1, 3, 8, 30, 40, 99), s.way(1, 3, 12, 50, 44, 99))
+	s.event.Cause = causeOf("ROUTER r8")
+	s.run(90 * time.Second)
+	s.expect("")
+}
+
+func TestAWindowKeepsItsEventAsACustomerReturnsByTheBackup(t *testing.T) {
+	s := newScene(t, alert.Rule{Name: "moved", MinPaths: 5})
+	if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: []*api.Interface{{Address: "192.0.2.21", PrefixLength: 30, Router: "br", Name: "to-beta"}}}); err != nil {
+		t.Fatal(err)
+	} else if err := s.plan(&api.Window{Hops: []string{"br:to-beta"}, AllowUnreachable: true}); err != nil {
+		t.Fatal(err)
+	}
+	s.move("ams", 25, s.way(1, 4, 8, 22, 99), s.way(1))
+	s.move("ams", 5, s.way(1, 4, 8, 22, 99), s.way(1, 4, 12, 26, 99))
+	s.event.Cause = causeOf("LINK r8 p22")
+	s.event.Cause.Sure = false
+	s.run(time.Minute)
+	s.expect("")
+}
+
+func TestARoundIsSparedTheOutagesElsewhere(t *testing.T) {
+	for want, end := range map[uint32][]int{0: {2, 7}, 3: {2}} { // the link from 2 to 6 is drained, and 7 is another port of 6's router
+		s := newScene(t)
+		s.move("ams", 30, s.way(2, 6, 66, 70, 99), s.way(2, 7, 66, 70, 99))
+		s.event.Cause = causeOf("LINK r2 p6")
+		s.run(time.Minute)
+		for i, p := range s.paths {
+			dest, _ := route.ParseAddr(p.GetDestination())
+			stay := route.Stay{Route: host.HopsOf(p.GetRoute()), Times: []route.Time{s.now}}
+			if i < 3 {
+				stay.Route = route.Route{Hops: host.HopsOf(s.way(end...)).Hops, Stop: route.Dark}
+			}
+			s.trails = append(s.trails, route.Trail{VP: "ams", Dest: dest, Stays: []route.Stay{stay}})
+		}
+		s.run(time.Minute)
+		d, err := s.watcher.DescribeEvent(t.Context(), &api.DescribeEventRequest{Id: 1})
+		if got := d.GetAll().GetUnreachable(); err != nil || got != want {
+			t.Errorf("with 3 paths that end at %v it has %d unreachable (%v)", end, got, err)
+		}
 	}
 }

@@ -1,0 +1,136 @@
+package oncall
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/alert/fault"
+	"changewatch.dev/changewatch/internal/alert/outage"
+	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/cutoff"
+	"changewatch.dev/changewatch/internal/server/wire"
+)
+
+// A path that is cut off is judged by where it breaks. An event speaks for it only if the event's fault may be there.
+
+// cutOf judges a path by its own traces.
+func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
+	b := fault.OfSpell(r.notes.Territory, p)
+	c, e, verdict := r.named(p, b), r.events[p.Event], fault.Perhaps
+	for e != nil {
+		var since route.Time
+		if verdict, since = r.placeOf(e).Judge(b, p.From); verdict != fault.Elsewhere && (verdict != fault.Beside || !r.quiet(e)) {
+			break
+		}
+		c.Event, c.Earlier, c.Since, c.Apart, e = c.Earlier, 0, max(c.Since, since), c.Earlier == 0, r.events[c.Earlier]
+	}
+	if e.GetClosedAt() != nil && p.From > wire.Time(e.GetClosedAt()) { // only its place can tell whether the event has left it so
+		c.Event, c.Earlier, e = 0, c.Event, nil
+	}
+	if c.Began, c.Closed = wire.Time(e.GetBeganAt()), wire.Time(e.GetClosedAt()); e != nil {
+		c.Quiet = r.quietIn(e, verdict, c, b) || p.From < r.from && e.GetClosedAt() != nil
+		c.Blamed = r.blamed(e.GetCause(), c)
+		c.Ripe = r.cfg.Ripe(e, r.now.Std()) && p.Traced > wire.Time(e.GetClosedAt())
+	} else {
+		c.Quiet = !b.Concerns(r.rule) || r.allowed(c, b.Places, r.now) || c.From < r.from
+		c.Ripe = r.now.Sub(p.From) >= r.cfg.Waits()+eventAwaited
+	}
+	if c.Ripe && r.confirmed(c) {
+		c.Sure = float64(p.Paths)
+	}
+	return c
+}
+
+// named gives a break the names by which alerts know it again.
+func (r *ruling) named(p cutoff.Path, b fault.Break) outage.Cut {
+	inv := r.notes.Inventory
+	name := func(hop route.Addr) string {
+		switch {
+		case !hop.Answers():
+			return ""
+		case hop.Local() && !inv.Listed(hop):
+			return fmt.Sprint(hop, " at ", p.VP)
+		}
+		return hop.String()
+	}
+	c := outage.Cut{Path: p, At: name(p.After), Next: name(p.Beside), Each: p.Weight / float64(p.Paths), Unrouted: b.Unrouted()}
+	c.Router = cmp.Or(strings.ToLower(inv.Ports[p.After].Router), c.At, fmt.Sprint("the start at ", p.VP))
+	ahead := b.Ahead()
+	if c.Routes = p.Dest.String(); p.Origin != 0 {
+		c.Routes = fmt.Sprint("AS", uint32(p.Origin))
+	} else if len(ahead) > 0 {
+		c.Routes = name(ahead[len(ahead)-1])
+	}
+	switch {
+	case c.At == "", p.Refused && (c.Unrouted || p.Short.Stop != route.Unreachable):
+	case len(ahead) == 0:
+		c.Link = "past " + c.Router
+	default:
+		c.Link = name(ahead[0])
+	}
+	return c
+}
+
+// blamed names where an event has a path's routes lost: at the way into their network, or else at its cause's last end.
+func (r *ruling) blamed(cause *api.Cause, c outage.Cut) string {
+	if ends := cause.GetEnds(); c.Origin != 0 && r.notes.FaultIn(alert.Area{ASNs: []uint32{uint32(c.Origin)}}, cause) {
+		return c.Routes
+	} else if len(ends) > 0 {
+		return "at " + ends[len(ends)-1].GetAddress()
+	}
+	return ""
+}
+
+// placeOf reads a few of an event's paths. Small events go by their causes alone once there are many.
+func (l *looking) placeOf(e *api.Event) *fault.Place {
+	if p := l.places[e.GetId()]; p != nil {
+		return p
+	}
+	var paths []*api.Path
+	if len(l.places) < mostTolls || e.GetTally().GetReported() >= fault.SampleSize {
+		life := lifeOf(e)
+		if l.now.Sub(wire.Time(e.GetOpenedAt())) < l.cfg.Waits()+eventAwaited {
+			life = youngEvery
+		}
+		// Without them no path is taken from the event, nor excused by it, unless the cause shows that.
+		paths, _ = remember(l, about(e, pathsOfPlace, ""), life, func() ([]*api.Path, error) { return l.SomeOf(l.ctx, e.GetId(), e.GetRound()) })
+	}
+	l.places[e.GetId()] = fault.PlaceOf(l.Annotator().Territory, e, paths)
+	return l.places[e.GetId()]
+}
+
+// quiet reports whether an event's own fault is no news to the rule.
+func (r *ruling) quiet(e *api.Event) bool {
+	return !r.notes.Concerns(r.rule, e.GetCause()) || r.excused(e)
+}
+
+// quietIn is quiet for one of its paths. Where that may have another fault, its own break must be no news either.
+func (r *ruling) quietIn(e *api.Event, verdict fault.Verdict, c outage.Cut, b fault.Break) bool {
+	concerns := r.notes.Concerns(r.rule, e.GetCause())
+	switch ended := min(cmp.Or(c.Closed, r.now), r.now); {
+	case b.Barred():
+		return !b.Concerns(r.rule) || r.allowed(c, b.Places, ended)
+	case verdict == fault.Here, len(c.Way.Hops) == 0, e.GetCause() != nil && !r.placeOf(e).Shows(c.Dest):
+		return !concerns || r.excused(e)
+	default:
+		return !concerns && !b.Concerns(r.rule) || r.excused(e) && r.allowed(c, b.Reach, ended)
+	}
+}
+
+func (r *ruling) excused(e *api.Event) bool {
+	sight, t := r.sights[e.GetId()], r.tolls[e.GetId()]
+	return r.state.ExcusesOutage(cmp.Or(sight, &alert.Sight{Event: e}), r.now) && (t == nil || !t.onDetour)
+}
+
+// allowed reports whether a window allowed an outage at some places from a cut's start until some time.
+func (r *ruling) allowed(c outage.Cut, places func() []alert.Place, until route.Time) bool {
+	if !slices.ContainsFunc(r.state.Windows, func(w *alert.Window) bool { return w.AllowsOutages(until) }) {
+		return false
+	}
+	site := alert.Site{Places: places(), VantagePoints: []string{string(c.VP)}, Scopes: r.scopes(r.notes.Inventory)}
+	return r.state.ExcusesCut(site, c.From, until)
+}
