@@ -2601,7 +2601,9 @@ type Path struct {
 	Asn      uint32            `protobuf:"varint,41,opt,name=asn,proto3" json:"asn,omitempty"`
 	EventIds []uint64          `protobuf:"varint,42,rep,packed,name=event_ids,json=eventIds,proto3" json:"event_ids,omitempty"`
 	// With through: the route does not show the hop, and crosses it by the IGP's topology. It is under 1 if it has equal-cost ways around.
-	HiddenShare   *float64 `protobuf:"fixed64,60,opt,name=hidden_share,json=hiddenShare,proto3,oneof" json:"hidden_share,omitempty"`
+	HiddenShare *float64 `protobuf:"fixed64,60,opt,name=hidden_share,json=hiddenShare,proto3,oneof" json:"hidden_share,omitempty"`
+	// With unreachable and no event_id: the prober has never seen it get further, so it may always have ended there. Only an event makes a rule count it.
+	UsualUnknown  bool `protobuf:"varint,61,opt,name=usual_unknown,json=usualUnknown,proto3" json:"usual_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2753,6 +2755,13 @@ func (x *Path) GetHiddenShare() float64 {
 		return *x.HiddenShare
 	}
 	return 0
+}
+
+func (x *Path) GetUsualUnknown() bool {
+	if x != nil {
+		return x.UsualUnknown
+	}
+	return false
 }
 
 // Proof is a probe on one path that showed it to have left its old route.
@@ -3944,7 +3953,7 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\thop_table\x18\x04 \x03(\tR\bhopTable\x12\x19\n" +
 	"\bevent_id\x18\x05 \x01(\x04R\aeventId\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\rR\x05round\x121\n" +
-	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xb5\x06\n" +
+	"\awatched\x18\x1e \x01(\v2\x17.changewatch.v1.WatchedR\awatched\"\xda\x06\n" +
 	"\x04Path\x12#\n" +
 	"\rvantage_point\x18\x01 \x01(\tR\fvantagePoint\x12 \n" +
 	"\vdestination\x18\x02 \x01(\tR\vdestination\x12/\n" +
@@ -3964,7 +3973,8 @@ const file_changewatch_v1_event_proto_rawDesc = "" +
 	"\x06labels\x18( \x03(\v2 .changewatch.v1.Path.LabelsEntryR\x06labels\x12\x10\n" +
 	"\x03asn\x18) \x01(\rR\x03asn\x12\x1b\n" +
 	"\tevent_ids\x18* \x03(\x04R\beventIds\x12&\n" +
-	"\fhidden_share\x18< \x01(\x01H\x01R\vhiddenShare\x88\x01\x01\x1a9\n" +
+	"\fhidden_share\x18< \x01(\x01H\x01R\vhiddenShare\x88\x01\x01\x12#\n" +
+	"\rusual_unknown\x18= \x01(\bR\fusualUnknown\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +

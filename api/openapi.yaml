@@ -3140,6 +3140,10 @@ components:
           title: hidden_share
           format: double
           description: 'With through: the route does not show the hop, and crosses it by the IGP''s topology. It is under 1 if it has equal-cost ways around.'
+        usual_unknown:
+          type: boolean
+          title: usual_unknown
+          description: 'With unreachable and no event_id: the prober has never seen it get further, so it may always have ended there. Only an event makes a rule count it.'
       title: Path
       additionalProperties: false
     changewatch.v1.Path.LabelsEntry:

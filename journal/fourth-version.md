@@ -24,3 +24,6 @@ The gates of [version 3](third-version.md) in `Apply` stay, since a log of that 
 | A shard's followers [take the leader's rows](one-descent.md) | `Descent` in a checkpoint's record, and `Descents` in a report | Replicas that differ stay so |
 | An [imported return](bugs/imported-return-as-new-route.md) is no move | Nothing | It may be the new route |
 | An alert's claim names [the routes that were lost](judged-by-its-break.md) | Keys 9 and 10 of the claim | They are stored too. A leader of 0.5.0 drops them, and the claim then goes by its refusing routers |
+| [Stored spells](stored-spells.md) | A part of each vantage point's checkpoint, rows of ended spells, `Entry.Recalled` and `head.Recall` | Readers replay each path's history, without its imports |
+| How far probes have borne an import out | A further column in the stamps | A correction of a path's first route is a guess |
+| An import that ends otherwise than our probes is set aside | The row's flags `isShort` and `isWeighed` | It becomes the route, unless it only ends in silence |

@@ -14,6 +14,8 @@ Each earlier fix had been one more rule between events: sums of steps, spreads, 
 
 ## Where the set lives
 
+This held until cluster version 4, from which [the set is stored](stored-spells.md).
+
 | Option | For | Against |
 |---|---|---|
 | Stored in the shard, with each path's usual route | No history is read | It needs a cluster version, and a migration that cannot read history while it applies the log. An outage in force at the upgrade would be missing, which is one of the bugs |
@@ -121,8 +123,8 @@ Witnesses. A shard that loses its data loses the set with it, and nothing else k
 
 ## Left
 
-- A path counts from its first dark trace. One that is dark at its first trace ever has no usual route, and is in no set.
+- A path counts from its first dark trace. One that is dark at its first trace ever has no usual route, and is now listed as that.
 - The only sign of a destination that never answers may be its last router's silence. That takes an event, as before.
 - A host that answers only TCP is not asked again once its route is dark. After an outage it ends in a `gap`, and holds the alert until it is removed.
-- An outage that outlasts the history, of 30 days, becomes its paths' usual route.
+- An outage that outlasts the history, of 30 days, became its paths' usual route, until [spells were stored](stored-spells.md).
 - Without an event nothing is inferred, so a rule needs that many paths traced. That is slow where a round of all paths is.

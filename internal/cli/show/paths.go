@@ -79,6 +79,9 @@ func Path(w io.Writer, p *api.Path) {
 	if p.HiddenShare != nil {
 		state += either(p.GetHiddenShare() < 1, "; may cross", "; crosses") + " it unseen, as inferred from the IGP"
 	}
+	if p.GetUsualUnknown() {
+		state += "; no usual route is known"
+	}
 	writePath(w, p, state)
 }
 

@@ -29,7 +29,7 @@ type cutQuestion struct {
 }
 
 // CutOff returns the paths that are cut off now by their own traces, or a sample of one in so many where they are not few.
-// Each server works that out from its own copies, so it is the same after a failover.
+// It is stored, so it is the same at every server.
 func (s *Service) CutOff(ctx context.Context, of *api.PathFilter, oneIn uint32) (set cutoff.Set, err error) {
 	a := s.begin(ctx)
 	f, err := a.parseFilter(of)
@@ -60,7 +60,11 @@ var cutOp = newOp("cutoff", func(r *read, q *cutQuestion) (*[]cutoff.Path, error
 		c.OneIn = max(min(q.OneIn, n/fewCut), n/mostCut, 1)
 		for vp, paths := range sets {
 			if err == nil && paths != nil {
-				err = c.eachCut(vp, c.sample(vp, paths), func(p cutoff.Path) { all = append(all, p) })
+				err = c.eachCut(vp, c.sample(vp, paths), func(p cutoff.Path) {
+					if p.Counts() {
+						all = append(all, p)
+					}
+				})
 			}
 		}
 		if err != nil {
@@ -89,7 +93,7 @@ func (c *chooser) ofEach(some func(*shard.State, *shard.VantagePoint) *roaring.B
 	return sets, n, err
 }
 
-// eachCut visits those of a vantage point's paths that are cut off now.
+// eachCut visits those of a vantage point's paths that are cut off now, or stop short with no known usual route.
 func (c *chooser) eachCut(index int, paths *roaring.Bitmap, visit func(cutoff.Path)) error {
 	for dests := range slices.Chunk(slices.Collect(routeset.Dests(paths)), historiesAtOnce) {
 		err := c.step(func(s *shard.State) error {
@@ -98,7 +102,7 @@ func (c *chooser) eachCut(index int, paths *roaring.Bitmap, visit func(cutoff.Pa
 			err := s.OpenSpells(vp, dests, func(d routeset.Dest, spell cutoff.Spell) { spells[d] = spell })
 			c.store.Catalog(func(cat *catalog.State) {
 				for _, d := range dests {
-					if p := c.cutPath(cat, s, vp, d, spells[d]); p.From != 0 && p.Counts() && !passing(cat, p.Dest) {
+					if p := c.cutPath(cat, s, vp, d, spells[d]); p.From != 0 && (p.Counts() || p.Guess) && !passing(cat, p.Dest) {
 						visit(p)
 					}
 				}
@@ -145,7 +149,7 @@ func (c *chooser) cutPath(cat *catalog.State, s *shard.State, vp *shard.VantageP
 	return p
 }
 
-// keepCutOff takes out the paths that are not cut off now.
+// keepCutOff takes out the paths that eachCut does not visit.
 func (c *chooser) keepCutOff(index int, paths *roaring.Bitmap) error {
 	var cut []route.Addr
 	err := c.eachCut(index, paths, func(p cutoff.Path) { cut = append(cut, p.Dest) })

@@ -74,6 +74,13 @@ func TestAnImportThatWasOutOfDateIsNoOutage(t *testing.T) {
 		w.find(time.Second, 4, darkOn(4), shard.Correction)
 		w.find(time.Minute, 4, darkOn(4), shard.Correction)
 		want(t, "paths cut off", len(must(s.CutOff(t.Context(), nil, 1)).Paths), 0)
+		w.find(time.Second, 2, via(west, 2), shard.NotSpreading)
+		w.find(time.Second, 2, darkOn(2), shard.NotSpreading)
+		unknown := map[string]bool{}
+		for _, p := range listAll(s, &api.ListPathsRequest{Unreachable: true}) {
+			unknown[p.GetDestination()] = p.GetUsualUnknown()
+		}
+		want(t, "the listed paths with no usual route", fmt.Sprint(unknown), fmt.Sprint(map[string]bool{dest(2).String(): false, dest(4).String(): true}))
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -287,6 +288,12 @@ func (l *lister) listLatest(s *shard.State, vp *shard.VantagePoint, dests []rout
 			return err
 		}
 	}
+	guesses := map[routeset.Dest]bool{}
+	if l.CutOff {
+		if err := s.OpenSpells(vp, dests, func(d routeset.Dest, spell cutoff.Spell) { guesses[d] = spell.Guess }); err != nil {
+			return err
+		}
+	}
 	var buf [route.MaxHops + 1]route.Addr
 	freshness := l.freshness(s)
 	for _, d := range dests {
@@ -299,7 +306,7 @@ func (l *lister) listLatest(s *shard.State, vp *shard.VantagePoint, dests []rout
 			continue
 		}
 		p, stale := add(d), freshness.of(vp, d)
-		if !shown {
+		if p.UsualUnknown = guesses[d]; !shown {
 			p.HiddenShare = new(float64(share))
 		}
 		measured, checked := vp.Routes.Times(d)
