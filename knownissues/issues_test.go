@@ -31,7 +31,6 @@ var issues = map[string]show{
 	"stays-checked-late":        goTest("internal/lab/eval", "TestNoPathOfASmallNetworkWaitsForBudgetAfter45Seconds"),
 	"over-hop-cap":              goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 
-	"listed-path-dark-in-reroute":  goTest("internal/plan", "TestAListedPathsBreakDuringARerouteOutlivesAnElectionOrAnUndo"),
 	"moved-twice-missed":           goTest("internal/plan", "TestALaterEventFindsThePathsThatAnEarlierOneOnlyInfers"),
 	"narrow-peering-late":          score("journal/bids/narrow.yaml", "reached_share", 1, 1),
 	"shift-on-detour-unseen":       goTest("internal/plan", "TestAShiftOnADetourIsAlwaysShown"),

@@ -22,26 +22,6 @@ func TestALaterEventFindsThePathsThatAnEarlierOneOnlyInfers(t *testing.T) {
 	})
 }
 
-func TestAListedPathsBreakDuringARerouteOutlivesAnElectionOrAnUndo(t *testing.T) {
-	for _, then := range []string{"election", "undo"} {
-		t.Run(then, func(t *testing.T) {
-			play(t, setup{dests: 600}, func(w *world) {
-				listed := path{"bos", 40}
-				w.list(10*second, listed.dest)
-				_, undo := w.westEvent()
-				w.run(20 * second)
-				w.reroute(func(p path) bool { return p == listed }, "x1", "drop")
-				if w.run(30 * second); then == "undo" {
-					undo()
-				} else {
-					w.elect()
-				}
-				w.awaitEvent(2*time.Minute, 2)
-			})
-		})
-	}
-}
-
 func TestHolesOnTwoBranchesOfOneASAreTwoEvents(t *testing.T) {
 	branches := func(p path) string {
 		return fmt.Sprintf("v-%s a1 w0 w%d w%d x-%d", p.vp, p.origin()%3+1, p.origin()%3+5, p.origin())

@@ -1,8 +1,10 @@
 package plan_test
 
 import (
+	"fmt"
 	"math/bits"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -201,6 +203,72 @@ func TestAListedPathsTracesAskTheFirstHopsButSpareARationedOne(t *testing.T) {
 		}
 		if bits.OnesCount64(uint64(spared)) != 1 {
 			w.Errorf("the traces spared the hops in %b", spared)
+		}
+	})
+}
+
+func TestAListedPathsBreakDuringARerouteOutlivesAnElectionOrAnUndo(t *testing.T) {
+	for _, then := range []string{"election", "undo"} {
+		t.Run(then, func(t *testing.T) {
+			play(t, setup{dests: 600}, func(w *world) {
+				listed := path{"bos", 40}
+				w.list(10*second, listed.dest)
+				_, undo := w.westEvent()
+				w.run(20 * second)
+				mend := w.reroute(func(p path) bool { return p == listed }, "x1", "drop")
+				if w.run(30 * second); then == "undo" {
+					undo()
+				} else {
+					w.elect()
+				}
+				own := w.awaitEvent(2*time.Minute, 2)
+				w.awaitReach(10*second, own, func(p path) bool { return p == listed })
+				w.run(3 * time.Minute)
+				w.awaitStatus(0, own, event.Open)
+				mend()
+				w.awaitStatus(30*second, own, event.Undone)
+				w.wantEvents(2)
+			})
+		})
+	}
+}
+
+func TestAListedPathsMoveOutlivesAnElectionOrAGapInProbing(t *testing.T) {
+	for _, after := range []time.Duration{0, 2 * second, 5 * second} {
+		for _, away := range []time.Duration{0, 5 * second, 12 * second, 40 * second} {
+			t.Run(fmt.Sprint(after, "-", away), func(t *testing.T) {
+				play(t, setup{dests: 600}, func(w *world) {
+					listed := path{"bos", 40}
+					w.list(10*second, listed.dest)
+					w.run(warmUp + 10*second)
+					moved := w.now
+					w.reroute(func(p path) bool { return p == listed }, "w1 w2", "w1 n2")
+					w.await(15*second, "its change", func() bool { return w.changesSince(moved) > 0 })
+					w.run(after)
+					w.outage(away)
+					w.awaitReach(10*second, w.awaitEvent(time.Minute, 1), func(p path) bool { return p == listed })
+					w.run(2 * time.Minute)
+					w.wantEvents(1)
+				})
+			})
+		}
+	}
+}
+
+func TestBurstsOnAListedPathMayOverlap(t *testing.T) {
+	play(t, setup{vps: 1, budget: 15}, func(w *world) {
+		dests := []int{40, 1040}
+		listed := func(p path) bool { return slices.Contains(dests, p.dest) }
+		w.list(10*second, dests...)
+		w.run(warmUp + 20*second)
+		moved := w.now
+		w.reroute(listed, "x1", "m1")
+		w.await(30*second, "a change", func() bool { return w.changesSince(moved) > 0 })
+		w.run(3 * second)
+		w.reroute(listed, "m1", "m1|m2")
+		w.run(2 * time.Minute)
+		if len(w.openEvents()) > len(dests) {
+			w.Errorf("the balancer makes events\n%s", w)
 		}
 	})
 }

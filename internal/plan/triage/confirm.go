@@ -61,6 +61,7 @@ func (p *Triage) confirmSteady(now route.Time, c *looseChange, from int, sight f
 	c.V.SendBurst(c.Dest, ttl, func(now route.Time, replies []route.Addr) {
 		heard := len(replies)
 		switch runs := slices.Compact(replies); {
+		case len(c.Zones) == 0: // another burst has found the balancer
 		case len(runs) > 2 && c.V.WayGone(c.Old.At(ttl)) && !slices.Contains(runs, c.Old.At(ttl)):
 			sight() // it is the ways that are left which waver
 		case len(runs) > 2:

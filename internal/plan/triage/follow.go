@@ -50,7 +50,7 @@ func (p *Triage) follow(now route.Time, c *looseChange) {
 	if now >= c.decideBy || c.Stale && !c.unsure {
 		p.dismiss(c)
 	}
-	if c.Decided {
+	if c.Decided && !p.mayStandAlone(now, c) {
 		c.due = now.Add(looseLife / 4)
 	}
 }

@@ -152,6 +152,7 @@ func (p *Triage) renew(now route.Time, v *scene.Vantage, stored *shard.Change, a
 	if i := slices.IndexFunc(p.at(v).loose, func(o *looseChange) bool { return o.Stored == stored.Key && !o.Taken }); i >= 0 {
 		was := p.at(v).loose[i]
 		c.Old, c.Imported, c.otherFlow, c.hinted, c.Decided, c.decideBy = was.Old, was.Imported, was.otherFlow, was.hinted, was.Decided, was.decideBy
+		c.unheard, c.moved = was.unheard, was.moved
 		was.Taken = true // by its successor
 	}
 	p.rule(now, c, spend.Job{Spreads: true, Sifted: true})

@@ -53,6 +53,7 @@ func (p *Triage) Traced(now route.Time, v *scene.Vantage, f *shard.Finding, j sp
 	if f.Verdict == shard.Confirmed {
 		p.sightRelapse(now, scene.Path{V: v, Dest: f.Dest}, t.Route, f.Result.At)
 		p.leftOver(now, scene.Path{V: v, Dest: f.Dest}, t.Route, f.Result.At)
+		p.reviewListed(now, v, f.Dest, f.Result.At)
 		v.DropReturned(f.Dest, t.Route)
 		if len(v.Formers(f.Dest)) < 2 || !p.books.ResumeDetours(v, f.Dest) {
 			p.books.StillDetoured(v, f.Dest, f.Result.At)

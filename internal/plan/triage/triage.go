@@ -101,6 +101,10 @@ type looseChange struct {
 	lasts bool
 	// moved says that its path is on the watchlist, and that an event had moved it too.
 	moved bool
+	// outlasted says that it stands for a listed path's break which has outlasted convergence.
+	outlasted bool
+	// asked is when such a path was last tested.
+	asked route.Time
 	// unheard is as noteHeard returned it.
 	unheard probe.TTLSet
 	// faint says that it is only a silence of routers, which may have run out of replies.
