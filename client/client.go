@@ -29,6 +29,9 @@ type Options struct {
 	Token string
 	// TLS replaces that check of the server, as is needed behind a proxy that has a certificate of its own.
 	TLS *tls.Config
+	// Memory is a directory in which to keep how large the cluster is. A later process then knows a server that was rolled back
+	// to before the cluster grew, as this one does.
+	Memory string
 	// Dial replaces the system's network.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -57,7 +60,11 @@ func New(servers []string, opts Options) (*Client, error) {
 		}
 		opts.TLS = pin.TLS()
 	}
-	return over(newPool(link.New(opts.TLS, opts.Dial), servers, opts.Token)), nil
+	network := link.New(opts.TLS, opts.Dial)
+	if opts.Memory != "" {
+		network.Remember(opts.Memory, servers)
+	}
+	return over(newPool(network, servers, opts.Token)), nil
 }
 
 func over(p *pool) *Client {

@@ -28,7 +28,7 @@ A server acts on its settings, files, clock and packets. In each of these cases 
 
 | Case | The run that it cannot be told from |
 |---|---|
-| Wiped in the key's first day, or with `--found` left in its command | The documented first start |
+| Wiped in the key's first day, or on the day that `--found` names (`wiped-on-first-day`) | The documented first start |
 | Wiped, with no key | The first start on loopback. All the members are then on one machine, and the [note](bugs/k056-first-server-of-a-grown-cluster.md#a-note-beside-the-directory) covers a deleted directory |
 | The whole machine is rolled back to when it was the whole cluster | A lone server that was switched off for a while, and must come back with nobody there |
 
@@ -57,17 +57,34 @@ With no key nothing is asked. Every member is then on one machine, so a wipe of 
 
 **Left.** A member that does not answer at the time is not asked. A removal is never refused, so founders that were removed, wiped and started again within the key's first day can found a cluster with one that stayed and was wiped too.
 
-## An image from before the growth
+## Leave that ends
 
-A machine that is rolled back whole has the settings, files and key of a lone server that was merely off. No leave is involved, since it founds nothing.
-The only input that can differ is a caller's memory. So each answer says how large the cluster is, and probers and the Go client say what they last heard.
-A server refuses a caller that has known the *same* cluster at a later change of members, and at twice its size. That keeps a running prober's results in its spool, and keeps it from probing by the image's old exclusions.
+`--found` was a switch, so one that was left in a unit's command was still there when the machine was wiped, years later.
 
 | Option | Verdict |
 |---|---|
-| A prober's word stops the server for everyone | Any enrolled prober could stop the cluster, unless the word were signed. Not built |
-| Also refuse a caller that knew *another*, larger cluster there | Built, since it covers a wipe with no key. Two tests then failed, rightly: a prober must obey a cluster that was founded anew on purpose. Taken out |
-| Keep the memory in a file, for the command line | Hidden state on every operator's machine, and `curl` would still have none. Not built |
-| **Refuse only that caller, from memory** | Chosen. Nobody need be believed, and a restart of the caller is the way out |
+| Refuse to restart with it once there is data | A machine that is never restarted keeps it, and the first restart, perhaps after a power cut, fails |
+| Drop the flag, since a new key does the same | Those who make keys ahead of time would have no way to found a cluster |
+| **It takes a date, and counts on that day only** | Chosen. Left in a unit it does no harm from the next day. A bare `--found` is now an error that says what to do |
 
-A command remembers nothing, so `founder-rolled-back` stays, for the writes of people.
+We looked again at asking for a command at every first start, which would close the first day too. It breaks every first start, for a case that needs a grown founder to be wiped, provisioned with its first `peers`, and cut off from all members, within a day of `init`.
+And whatever provisions the machine would run that command again, as it would put back a founding token. So it would move the case, and not end it.
+
+## An image from before the growth
+
+A machine that is rolled back whole has the settings, files and key of a lone server that was merely off. No leave is involved, since it founds nothing.
+The only input that can differ is a caller's memory. So each answer says how large the cluster is, and callers say what they last heard.
+A server that is shown the *same* cluster at a later change of members, and at twice its size, serves only its status and a backup. One that only lags is cleared as it catches up.
+
+| Option | Verdict |
+|---|---|
+| Refuse only that caller, from its process's memory | 0.5.0. Nobody need be believed. But a command remembers nothing, so people's writes were lost |
+| Also refuse a caller that knew *another*, larger cluster there | Built, since it covers a wipe with no key. Two tests then failed, rightly: a prober must obey a cluster that was founded anew on purpose. Taken out |
+| **The key vouches for what a caller was told, so one caller stops the server for everyone** | Chosen. A prober cannot forge it, and a replay is only ever true. With no key every caller is an admin already |
+| **The command line keeps it in a file** | Chosen, after we had turned it down as hidden state. Whoever ran `servers add` has it. Probers alone would not do, as one that is served by the real leader never calls the image |
+| Forbid growth from one server, and grow by a restore | The image is then a survivor out of reach, which is [the same problem](succession.md#what-is-left-and-why-it-must-be) |
+| A lone server waits for an operator after each start | It cures a disk's image, but not one with memory, and every lone server would stay down after a power cut |
+
+**Cost.** The command line writes one small file for each server of a cluster of two or more, when the members change. To go on from such an image on purpose, one takes a backup of it and restores that, where restarting the callers used to do.
+
+**Left.** A caller that has never known the grown cluster, such as `curl` or a command on a new machine, is acknowledged until one that has comes by. Its request, and all else that the server has, are the same as after a plain restart, in which it must be served. So `founder-rolled-back` stays for those.

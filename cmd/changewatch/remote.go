@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"time"
@@ -43,9 +44,18 @@ func (r *remote) AfterApply(ctx context.Context, line *kong.Context) error {
 	}
 	token, err := r.token(r.Servers)
 	if err == nil {
-		r.api, err = client.New(r.Servers, client.Options{Token: token})
+		r.api, err = client.New(r.Servers, client.Options{Token: token, Memory: memoryDir()})
 	}
 	return err
+}
+
+// memoryDir returns "" for a user who has no home.
+func memoryDir() string {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(cache, "changewatch", "clusters")
 }
 
 // noEmptyValue refuses what an unset shell variable leaves behind. An empty filter would match everything.

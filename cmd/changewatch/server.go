@@ -40,8 +40,8 @@ func (f clusterFlags) config() server.Config {
 }
 
 // serverCmd has these off by default:
-//   - Found lets empty servers start a cluster with an old key. Wiped members would then found a second one, so give it once,
-//     for a cluster that is truly new. See journal/founding.md.
+//   - Found lets empty servers start a cluster with an old key. Wiped members would then found a second one, so it counts only
+//     on the day that it names. Give it for a cluster that is truly new. See journal/founding.md.
 //   - TrustDisk ends a wait for servers that will never answer. An old disk can then lose saved data, so give it only if they
 //     are lost for good. See journal/recovery.md.
 //   - BMP and syslog tell of changes that probes may take an hour to meet, and BGP-LS of routers that traces do not show. They
@@ -56,7 +56,7 @@ type serverCmd struct {
 	HopCap     int          `help:"The most probes a second aimed at one router by all vantage points together. By default, 500."`
 	RetainDays int          `help:"For how many days the cluster keeps history. By default, as it was last set, or 30."`
 	Seed       uint64       `help:"Seeds the planner's sampling."`
-	Found      bool         `config:"-" help:"Found a new, empty cluster if none of the peers has one, though the key is over a day old."`
+	Found      dayFlag      `config:"-" placeholder:"YYYY-MM-DD" help:"If this is today's date, found a new, empty cluster if none of the peers has one, though the key is over a day old."`
 	TrustDisk  bool         `config:"-" help:"Take part without hearing from servers that are lost for good. If this disk is old, saved data may be lost."`
 	PageCert   string       `help:"A certificate for browsers that ask for one of its names, in place of the cluster's own." placeholder:"FILE"`
 	PageKey    string       `help:"That certificate's key." placeholder:"FILE"`
@@ -73,7 +73,7 @@ type serverCmd struct {
 func (c *serverCmd) serverConfig() server.Config {
 	cfg := c.config()
 	cfg.Shards, cfg.Strategy, cfg.Budget, cfg.HopCap = c.Shards, c.Strategy.Strategy, c.Budget, c.HopCap
-	cfg.RetainDays, cfg.Seed, cfg.Found, cfg.TrustDisk = c.RetainDays, c.Seed, c.Found, c.TrustDisk
+	cfg.RetainDays, cfg.Seed, cfg.Found, cfg.TrustDisk = c.RetainDays, c.Seed, c.Found.has(c.wallClock()), c.TrustDisk
 	cfg.Dial, cfg.WallClock = c.dial, c.wallClock
 	cfg.PageCert, cfg.PageKey, cfg.Alerts = c.PageCert, c.PageKey, c.file.Alerts
 	cfg.Feeds.BMP = feed.Inlet{Listen: c.BMPListen, Sources: c.BMPSources}

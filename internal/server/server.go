@@ -58,6 +58,7 @@ type Server struct {
 	// debriefing is used only in a restored cluster.
 	debriefing debriefing
 	succession *succession.Watch
+	extents    extents
 	// rosterChanges have a line of their own, since one may wait long for the one before.
 	catalogWrites, rosterChanges line
 	// pool and adder are set while this server leads the catalog.
@@ -187,7 +188,7 @@ func (s *Server) routes() {
 
 // guarded lets through only the requests that this server may answer.
 func (s *Server) guarded(next http.Handler) http.Handler {
-	return s.replicas.hearCallers(s.gate.Wrap(s.unlessOutgrown(s.byStanding(next))))
+	return s.replicas.hearCallers(s.gate.Wrap(s.byStanding(next)))
 }
 
 // Run serves until ctx ends, and then hands over what it leads and closes the data directory.

@@ -19,12 +19,11 @@ import (
 
 // servedUpTo returns the worst role in which a path is served. One that nobody listed is only for the live cluster.
 func servedUpTo(path string) succession.Role {
-	under := func(prefix string) bool { return strings.HasPrefix(path, prefix) }
 	switch {
 	case path == api.ChangewatchGetStatusProcedure, path == api.ChangewatchBackupProcedure, // to see why, and to save what it took
-		path == "/healthz", path == gate.MetricsPath, under(gate.ProfilesPath), // about the process
-		path == "/", under("/assets/"), // the page's own files
-		under("/replica/"), under("/peer/"): // its servers stay a cluster, or there would be no backup
+		path == "/healthz", path == gate.MetricsPath, strings.HasPrefix(path, gate.ProfilesPath), // about the process
+		path == "/", strings.HasPrefix(path, "/assets/"), // the page's own files
+		amongServers(path): // its servers stay a cluster, or there would be no backup
 		return succession.Replaced
 	case gate.OnlyReads(path), path == "/readyz", path == link.QuorumPath:
 		return succession.Copy
@@ -32,9 +31,21 @@ func servedUpTo(path string) succession.Role {
 	return succession.Sole
 }
 
+func amongServers(path string) bool {
+	return strings.HasPrefix(path, "/replica/") || strings.HasPrefix(path, "/peer/")
+}
+
+// role returns this server's and, unless that is Sole, what to tell an operator.
+func (s *Server) role() (succession.Role, string) {
+	if why := s.outgrown(); why != "" {
+		return succession.Replaced, why
+	}
+	return s.succession.Role()
+}
+
 // refusalBeyond says why this server's role is worse than some, or returns nil.
 func (s *Server) refusalBeyond(worst succession.Role) error {
-	if role, why := s.succession.Role(); role > worst {
+	if role, why := s.role(); role > worst {
 		return unavailable("%s", why)
 	}
 	return nil
@@ -48,6 +59,9 @@ func (s *Server) byStanding(next http.Handler) http.Handler {
 		return cmp.Or(holdWhile(ctx, unlooked), s.refusalBeyond(succession.Sole))
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !amongServers(r.URL.Path) {
+			s.tradeExtents(w, r)
+		}
 		worst := servedUpTo(r.URL.Path)
 		refusal := s.refusalBeyond(worst)
 		if worst == succession.Sole {

@@ -161,7 +161,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.G
 		AsOf: wire.Stamp(v.asOf), Server: s.cfg.Advertise, Version: Version(), Ready: v.node.Ready && v.refusal == nil,
 		Strategy: lead.NameOf(s.cfg.Strategy), Replicas: uint32(v.node.Replicas), Paused: v.rules.Paused, ClusterVersion: uint32(v.node.Version),
 	}
-	if role, why := s.succession.Role(); role != succession.Sole {
+	if role, why := s.role(); role != succession.Sole {
 		res.Problems, res.Ready = append(res.Problems, why), res.Ready && role != succession.Replaced
 	}
 	if v.node.Advice != "" {

@@ -33,7 +33,7 @@ func (n *Node) found() {
 
 func (n *Node) joinOnlyAdvice() string {
 	return fmt.Sprintf("This server has no data, and its key is not new, so it waits for the cluster that has this key. List that cluster's servers in --peers, or restore a backup. "+
-		"To found a new, empty cluster instead, start %s once with --found, or give every server a new key.", n.founders.Servers[0].Name)
+		"To found a new, empty cluster instead, start %s once with --found and today's date, or give every server a new key.", n.founders.Servers[0].Name)
 }
 
 // stillborn reports whether the disk has seen a cluster founded, and no election in it. It is then as good as empty,

@@ -117,3 +117,11 @@ var anyToken = regexp.MustCompile(tokenPrefix + `[\w-]{40,}`)
 
 // Redact removes any tokens from text.
 func Redact(text string) string { return anyToken.ReplaceAllString(text, tokenPrefix+"...") }
+
+// Vouch returns a word that only a holder of the key can make of some text. With no key it is empty.
+func (k *Key) Vouch(text string) string {
+	if k == nil {
+		return ""
+	}
+	return base64.RawURLEncoding.EncodeToString(k.sealOf([]byte("vouch " + text))) // a token's body begins with the pin
+}
