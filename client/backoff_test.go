@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,5 +92,39 @@ func TestARefusedReadWaitsInOneQueueAtATime(t *testing.T) {
 		if n := a.requests.Load() + b.requests.Load(); err != nil || n > 45 {
 			t.Errorf("it made %d requests in a minute: %v", n, err)
 		}
+	})
+}
+
+func TestRetriesAddLittleToAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond, seconds = 130, 30
+		full := &fake{name: "full", fullFor: time.Hour}
+		c := cluster(t, full)
+		ctx, cancel := context.WithCancel(t.Context())
+		var reads sync.WaitGroup
+		for range perSecond * seconds {
+			reads.Go(func() { _ = calls["read"](ctx, c) }) // all are refused
+			time.Sleep(time.Second / perSecond)
+		}
+		if n := full.requests.Load(); n > perSecond*seconds*6/5 {
+			t.Errorf("%d reads made %d requests", perSecond*seconds, n)
+		}
+		cancel()
+		reads.Wait()
+	})
+}
+
+func TestSomeDozensOfReadsAllWaitForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := cluster(t, &fake{name: "a", fullFor: time.Minute})
+		var reads sync.WaitGroup
+		for range 64 {
+			reads.Go(func() {
+				if err := calls["read"](t.Context(), c); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		reads.Wait()
 	})
 }

@@ -39,6 +39,7 @@ type pool struct {
 	servers []string
 	token   string
 	hedges  allowance
+	retries retryBudget
 	// standings is by server, and holders has the servers of each vantage point whose reads would otherwise be passed on.
 	standings []standing
 	holders   sync.Map
@@ -83,9 +84,13 @@ func (p *pool) Do(req *http.Request) (*http.Response, error) {
 		}
 		return p.send(req.Context(), req, body, picked.server)
 	}
-	for busy := (backoff{}); ; {
-		a := p.call(req.WithContext(busy.steer(req.Context())), body)
-		if !a.busy() || !busy.wait(req.Context(), busyFor) {
+	// A write is never given up for the budget's sake: an import's parts must all go in, and its caller bounds their number.
+	for ctx, busy := req.Context(), (backoff{}); ; {
+		a := p.call(req.WithContext(busy.steer(ctx)), body)
+		if a.settles() {
+			p.retries.earn()
+		}
+		if !a.busy() || !busy.wait(ctx, busyFor) || readOf(ctx).patience != 0 && !p.retries.await(ctx) {
 			return a.res, a.err
 		}
 	}
