@@ -12,7 +12,8 @@ import (
 
 func TestNothingExpiresByACatalogThatMayBeOld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, c := &Server{replicas: &replicas{started: time.Now(), catalog: &catalogReplica{}}}, catalog.New()
+		began := time.Now()
+		s, c := &Server{replicas: &replicas{uptime: func() time.Duration { return time.Since(began) }, catalog: &catalogReplica{}}}, catalog.New()
 		time.Sleep(2 * lead.AdriftAfter)
 		if days := s.daysToKeep(c); days < 100*365 {
 			t.Errorf("out of touch, it keeps %d days", days)
