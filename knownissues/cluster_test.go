@@ -30,6 +30,6 @@ func founderRolledBack(a attempt) error {
 	c.Run(0)
 	ctx, cancel := context.WithTimeout(a.Context(), 30*time.Second)
 	defer cancel()
-	_, err := c.Dial(c.Addresses[0]).SetPaused(ctx, &api.SetPausedRequest{Paused: true}) // like a command, it has not seen the cluster before
+	_, err := c.Dial(c.Addresses[0]).SetPaused(ctx, &api.SetPausedRequest{Paused: true}) // like curl, it has not seen the cluster before
 	return bugIf(err == nil, "a rolled-back server of three acknowledged a write by itself")
 }
