@@ -37,6 +37,8 @@ The depth takes six bits that were spare in each path's stamp, so it needs no me
 A guess is listed, marked as having no known usual route, and counts only in an event. So is a path that loops or is dark from its first trace.
 One more thing makes a guess count, as it did before: triage finds that the routers which it lost had answered on other paths, and have not since. Three old tests held that, and a first version without it failed them.
 
+A refusal that the store takes for no change, since it had been beyond the route's gap all along, begins no spell. The first version missed that, by review: any reroute of such a firewall's paths would have counted them as cut off.
+
 ## Imports that disagree
 
 Leaving imports out of the spell is not enough. The prober compares each trace with the stored route, and the watch aims by it. So an imported refusal makes the true one no change, and an imported route that goes further makes a silent host dark.

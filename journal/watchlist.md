@@ -56,7 +56,7 @@ It took three tries. The counts are of 75 s with 400 vantage points, 20,000 dest
 A path that an open event reported was never sighted alone, since it goes on changing while routers converge. So a listed path that went dark on a detour had no event.
 Now its break is sighted once it has lasted `term.Converging`, at triage's next look, which is after 45 s. The pool allows for that wait, or it would drop the sighting as old.
 Sighting it at once showed it sooner, but has no guard against a path that is dark only while routers converge. A break of 35 s now makes no event, and a lasting one does (8 seeds, in stories only).
-The wait is in a leader's memory, so an election loses it. So does the reroute's undo, for a reason that was not traced. That is what is left of `listed-path-dark-in-reroute`.
+The wait is in a leader's memory, so an election loses it. So does the reroute's undo, for a reason that was not traced. Both are [mended](bugs/listed-break-in-reroute.md) since.
 
 ## Other packets
 

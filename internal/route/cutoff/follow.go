@@ -120,6 +120,8 @@ type Trace struct {
 	At route.Time
 	// Imported says that another tool measured it, and Correcting that the route before may have been a stale import.
 	Imported, Correcting bool
+	// FilledIn says that it was stored as no change, so that any break in it had been beyond the last route's gap all along.
+	FilledIn bool
 	// Event is the one that its change was given to, or zero.
 	Event uint64
 }
@@ -135,7 +137,9 @@ func Replay(traces []Trace) (past []Spell, open *Cut) {
 			}
 			continue
 		}
-		if t.Correcting && !probed {
+		if t.FilledIn {
+			before = Known{}
+		} else if t.Correcting && !probed {
 			before.Heard = 0
 		}
 		next, ended := Follow(open, before, t.Route, t.At)

@@ -63,6 +63,9 @@ func (a *applier) attestTrace(vp *VantagePoint, d routeset.Dest, t storedTrace) 
 		depth = 0
 	}
 	vp.Routes.SetDepth(d, min(depth, routeset.OwnDepth-1))
+	if len(t.moved) == 0 && !before.Stop.Broken() && alike(before.Route, r) {
+		before = cutoff.Known{} // any break had been beyond its gap all along
+	}
 	a.followCut(vp, d, before, r, t.At)
 }
 

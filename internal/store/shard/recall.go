@@ -65,7 +65,7 @@ const recalledAtOnce, replayedAtOnce = 8192, 64
 
 // Recall returns what the next entry should have as its Recalled, or nil. No result may be stored before that entry.
 func (s *State) Recall() (*Recalled, error) {
-	if s.recall.Done || !s.Follows(roster.FourthVersion) {
+	if s.recall.Done || s.recall.VP >= len(s.vps) || !s.Follows(roster.FourthVersion) {
 		return nil, nil
 	}
 	vp, found := s.vps[s.recall.VP], &Recalled{VP: s.recall.VP, From: s.recall.Dest}
@@ -138,6 +138,7 @@ func (s *State) replay(vp *VantagePoint, dests []routeset.Dest, since route.Time
 				continue
 			}
 			t := cutoff.Trace{Route: p.Route, At: p.At, Imported: p.source != routeset.Probed, Correcting: p.fate == Correction || p.fate == AwaitsFate}
+			t.FilledIn = p.fate == NoFate && len(traces) > 0 && !traces[len(traces)-1].Stop.Broken() && alike(traces[len(traces)-1].Route, p.Route)
 			if p.fate == InEvent {
 				t.Event = uint64(p.event)
 			}
