@@ -35,3 +35,4 @@ The figures are from the patch's tests, on a shard that the real release stored:
 | **Leave them** | Chosen. A read enters them at one place, `State.EventPaths`, and a cluster's last such round goes with its retention |
 
 The patch's one gain is that a late import no longer changes a closed round of format 1. It has not run on servers, or at any size.
+[Reading the history as it was](history-as-it-was.md) has since done that without a conversion.

@@ -44,6 +44,7 @@ type head struct {
 	Excluded  *roaring.Bitmap    `cbor:"60,keyasint,omitzero"`
 	Stirs     []stir             `cbor:"83,keyasint,omitempty"`
 	Recall    recall             `cbor:"90,keyasint,omitzero"`
+	Seal      seal               `cbor:"95,keyasint,omitzero"`
 }
 
 type varyingHop struct {
@@ -107,13 +108,14 @@ func (s *State) Checkpoint() func(kv.Writer) error {
 		h.Excluded = s.excluded
 	}
 	h.Origin, h.Stirs, h.Recall = s.origin, s.cloneStirs(), s.recall
+	h.Seal = s.seal
 	h.Varying, h.Lost = listHops(s.varying), listHops(s.lost)
 	hops, dests := s.table.Numbered()
 	writes := []func(kv.Writer){captureAddrs(hopsPrefix, hops, s.saved.hops), captureAddrs(destsPrefix, dests, s.saved.dests), s.captureLedgers()}
 	for _, vp := range s.vps {
 		h.VPs = append(h.VPs, VantagePoint{
 			Name: vp.Name, Heard: vp.Heard, LastResult: vp.LastResult, Lease: vp.Lease.Clone(), Removed: vp.Removed, Discovered: vp.Discovered, Stops: vp.Stops, Own: vp.Own,
-			Arrivals: vp.Arrivals,
+			Arrivals: vp.Arrivals, Closings: vp.Closings,
 		})
 		writes = append(writes, vp.capture())
 	}
@@ -245,7 +247,7 @@ func (s *State) load(value []byte) error {
 	s.watermark, s.lastDay1, s.lastTime1, s.edited = h.Watermark, h.LastDay1, h.LastTime1, h.Edited
 	s.version, s.now, s.retainDays, s.days = h.Version, h.Now, h.RetainDays, h.Days
 	s.lastUndone, s.sweep, s.format1 = h.LastUndone, h.Sweep, h.Format1 || h.Format == 1
-	s.excluded, s.origin = cmp.Or(h.Excluded, s.excluded), h.Origin
+	s.excluded, s.origin, s.seal = cmp.Or(h.Excluded, s.excluded), h.Origin, h.Seal
 	maps.Copy(s.strays, h.Strays)
 	maps.Copy(s.oldest, h.Oldest)
 	s.varying, s.lost = mapHops(h.Varying), mapHops(h.Lost)
@@ -278,6 +280,7 @@ func (s *State) loadVP(saved *VantagePoint) (err error) {
 	vp := s.addVP(saved.Name)
 	vp.Heard, vp.LastResult, vp.Lease, vp.Removed, vp.Discovered = saved.Heard, saved.LastResult, saved.Lease, saved.Removed, saved.Discovered
 	vp.Own, vp.Arrivals, vp.Stops, vp.departures.floor = saved.Own, saved.Arrivals, saved.Stops, max(s.now, vp.LastResult)
+	vp.Closings = saved.Closings
 	var parts [vpParts][]byte
 	for part := range parts {
 		if parts[part], err = s.rows.Get(vpKey(vp.Index, part)); err != nil {

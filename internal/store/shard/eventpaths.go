@@ -75,7 +75,7 @@ func (s *State) EventPaths(view EventView, vp *VantagePoint, dests []routeset.De
 	paths := make([]EventPath, 0, len(dests))
 	err = s.moves(view.Ledger, vp, dests, func(d routeset.Dest, m move) { paths = append(paths, earlier[d].mend(m).serve(vp, d, book)) })
 	if err == nil && view.Details {
-		err = s.addDetails(vp, paths)
+		err = s.addDetails(view.Ledger, vp, paths)
 	}
 	for i := 0; i < len(paths) && err == nil; i++ {
 		visit(paths[i])
@@ -169,15 +169,15 @@ func served(t route.Trace) Served {
 	return Served{}
 }
 
-func (s *State) addDetails(vp *VantagePoint, paths []EventPath) error {
+func (s *State) addDetails(l *EventLedger, vp *VantagePoint, paths []EventPath) error {
 	dests := make([]routeset.Dest, len(paths))
 	for i, p := range paths {
 		dests[i] = p.Dest
 	}
-	return s.timelines(vp, dests, reading{details: true}, func(_ routeset.Dest, line timeline) {
+	return s.timelines(vp, dests, reading{details: true}.asOf(l), func(_ routeset.Dest, line timeline) {
 		for _, r := range [...]*Served{&paths[0].Old, &paths[0].New} {
-			if p := line.at(r.At); p != nil && r.At != 0 && p.Route.Equal(r.Route) {
-				r.Details = p.attested().Details
+			if i := slices.IndexFunc(line, func(p point) bool { return p.At == r.At && p.Route.Equal(r.Route) }); i >= 0 {
+				r.Details = line[i].attested().Details
 			}
 		}
 		paths = paths[1:]

@@ -18,7 +18,7 @@ func (s *State) historicPaths(view EventView, vp *VantagePoint, dests []routeset
 		return err
 	}
 	e := view.Event
-	err = s.timelines(vp, dests, readFrom(e.FirstSeen.Add(-event.SettleAfter), view.Details), func(d routeset.Dest, line timeline) {
+	err = s.timelines(vp, dests, readFrom(e.FirstSeen.Add(-event.SettleAfter), view.Details).asOf(view.Ledger), func(d routeset.Dest, line timeline) {
 		p := EventPath{Dest: d, State: guesser.own.account.State(d)}
 		old, later := line.split(view, p.State.Reported())
 		unchecked := guesser.doubt(vp, d).At < e.Began.Add(-EarlySighting)

@@ -18,7 +18,7 @@ func (s *State) earlierMoves1(view EventView, vp *VantagePoint, dests []routeset
 		return nil, nil
 	}
 	moves := map[routeset.Dest]earlierMove{}
-	return moves, s.timelines(vp, dests, reading{}, func(d routeset.Dest, line timeline) {
+	return moves, s.timelines(vp, dests, reading{}.asOf(view.Ledger), func(d routeset.Dest, line timeline) {
 		steps := slices.DeleteFunc(line.changes(), func(step Step) bool {
 			return step.Fate != InEvent || step.Event != view.Ledger.ID || step.Trace.At > s.lastTime1
 		})

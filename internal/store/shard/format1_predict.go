@@ -123,15 +123,15 @@ func (p *oldPredictor) otherRoutes(d routeset.Dest, since route.Time) iter.Seq[r
 
 // storedThen returns the route that a path had when the backdrop was filed. It has no time if there was none.
 func (p *oldPredictor) storedThen(vp *VantagePoint, d routeset.Dest) route.Trace {
-	held := currentOf(vp, d)
-	if held == nil {
+	held, round := currentOf(vp, d), p.own.EventLedger
+	if held == nil || round.Closed && vp.ArrivedSince(d, round.ClosedAt+1) {
 		return route.Trace{}
-	} else if held.At <= p.at {
+	} else if held.At <= p.at && !round.Closed {
 		return held.Trace
 	}
 	if p.past[vp] == nil {
 		then := map[routeset.Dest]route.Trace{}
-		p.err = cmp.Or(p.err, p.RoutesAt(vp, p.dests, p.at, func(d routeset.Dest, t route.Trace) { then[d] = t }))
+		p.err = cmp.Or(p.err, p.traces(vp, p.dests, p.at, readFrom(p.at, false).asOf(round), func(d routeset.Dest, t route.Trace, _ routeset.Source) { then[d] = t }))
 		p.past[vp] = then
 	}
 	return p.past[vp][d]

@@ -127,6 +127,7 @@ func (a *applier) finish(l *EventLedger, status event.Status) {
 		vp.leave(l)
 	}
 	l.Closed, l.ClosedAs, l.ClosedAt, l.Version, l.revised = true, status, a.now, a.version, a.version
+	a.sealHistory(l)
 	i, _ := slices.BinarySearchFunc(a.closed, l, byClosing) // an order that a restart can restore
 	if a.closed = slices.Insert(a.closed, i, l); l.undoneIncident() {
 		a.gatherUndone()

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -63,10 +64,13 @@ func (s *State) RoutesAt(vp *VantagePoint, dests []routeset.Dest, t route.Time, 
 
 // Traces is RoutesAt with each route's source and, if asked for, its details. At routeset.MaxTime it gives the latest.
 func (s *State) Traces(vp *VantagePoint, dests []routeset.Dest, t route.Time, details bool, visit func(routeset.Dest, route.Trace, routeset.Source)) error {
-	how := readFrom(t, details)
-	how.pastRemovals = !details // with those, every day is read
+	return s.traces(vp, dests, t, readFrom(t, details), visit)
+}
+
+func (s *State) traces(vp *VantagePoint, dests []routeset.Dest, t route.Time, how reading, visit func(routeset.Dest, route.Trace, routeset.Source)) error {
+	how.pastRemovals = !how.details // with those, every day is read
 	return s.timelines(vp, dests, how, func(d routeset.Dest, line timeline) {
-		if p := line.at(t); p != nil && details {
+		if p := line.at(t); p != nil && how.details {
 			visit(d, p.attested(), p.source)
 		} else if p != nil {
 			visit(d, p.Trace, p.source)
@@ -80,6 +84,7 @@ type point struct {
 	kind rowKind
 	// short and weighed are its row's, and borne says that our probes had seen where an import ends.
 	short, weighed, borne bool
+	afterthought
 	// tier is set by sorted.
 	tier tier
 }
@@ -106,6 +111,8 @@ type reading struct {
 	// pastRemovals reads the days before since too where a removal may have come between two rows. The later one then does not tell what came before.
 	pastRemovals bool
 	details      bool
+	// closed is the version at which a round closed, if the history is wanted as it was then.
+	closed uint64
 }
 
 // readFrom reads as little as tells the routes from t on. Their details may be in a row of any age.
@@ -141,7 +148,7 @@ func (s *State) timelines(vp *VantagePoint, dests []routeset.Dest, how reading, 
 			if held := currentOf(vp, d); held != nil {
 				lines[i] = append(lines[i], point{sample: *held, kind: witnessed})
 			}
-			visit(d, lines[i].sorted())
+			visit(d, lines[i].asOf(how.closed).sorted())
 		}
 		dests = dests[n:]
 	}
@@ -176,14 +183,15 @@ func (s *State) readRun(vp *VantagePoint, dests []routeset.Dest, how reading) ([
 				return nil
 			}
 			if kind, at := kindAndTime(key); kind == witnessed {
-				lines[i] = append(lines[i], point{sample: sample{Trace: route.Trace{Route: adopted, At: at}}, kind: witnessed})
+				packed, _ := binary.Uvarint(value) // most are empty
+				lines[i] = append(lines[i], point{sample: sample{Trace: route.Trace{Route: adopted, At: at}}, kind: witnessed, afterthought: unpackAfterthought(packed)})
 				return nil
 			}
 			r, err := s.decodeRow(key, value, how.details)
 			if r.kind == adoptedRow {
 				adopted = r.Route
 			}
-			p := point{sample: r.sample, kind: r.kind, short: r.short, weighed: r.weighed, borne: r.weighed && r.beside != nil}
+			p := point{sample: r.sample, kind: r.kind, short: r.short, weighed: r.weighed, borne: r.weighed && r.beside != nil, afterthought: r.afterthought}
 			if lines[i] = append(slices.Grow(lines[i], 3), p); r.beside != nil {
 				lines[i] = append(lines[i], point{sample: *r.beside, kind: witnessed, borne: p.borne})
 			}

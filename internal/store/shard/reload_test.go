@@ -156,7 +156,7 @@ func values(all ...any) []any { return all }
 
 // answers asks a replica what the API and the planner can.
 func (t *teller) answers(f *fixture) map[string]any {
-	all := map[string]any{"rounds": t.roundsOf(f)}
+	all := map[string]any{"rounds": t.roundsOf(f, func(roundID) bool { return true })}
 	for _, vp := range f.VPs() {
 		note := func(what string, of any, answer ...any) { all[fmt.Sprint(what, " of ", vp.Name, " ", of)] = answer }
 		note("sets", "", vp.Doubted(), f.Watched(vp, f.now), f.Unexplained(vp, 0, f.now))
@@ -188,9 +188,12 @@ type storyRound struct {
 	paths  []EventPath
 }
 
-func (t *teller) roundsOf(f *fixture) map[roundID]storyRound {
+func (t *teller) roundsOf(f *fixture, wanted func(roundID) bool) map[roundID]storyRound {
 	all, asked := map[roundID]storyRound{}, f.numbersOf(slices.Concat(t.hot, t.crowd[:min(len(t.crowd), 1)]))
 	for id, began := range t.began {
+		if !wanted(id) {
+			continue
+		}
 		l, err := f.Ledger(id.event, id.number)
 		if f.ok(err); l == nil {
 			continue

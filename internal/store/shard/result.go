@@ -294,6 +294,7 @@ func (a *applier) adopt(vp *VantagePoint, d routeset.Dest, r row) storedRow {
 		a.noteCut(vp, d, &r)
 	}
 	vp.indexStop(d, r.Route.Stop)
+	r.novel = true
 	return a.writeRow(vp, d, r)
 }
 

@@ -53,6 +53,7 @@ type row struct {
 	short bool
 	// weighed says that an import came when our probes had seen where its path ends. That begins with the fourth.
 	weighed bool
+	afterthought
 }
 
 // storedRow is an encoded row, less its fate.
@@ -72,6 +73,7 @@ const (
 	isMixed
 	isShort
 	isWeighed
+	isAfterthought
 
 	besideSourceShift = 3
 	sourceShift       = 5
@@ -79,14 +81,19 @@ const (
 )
 
 func (a *applier) writeRow(vp *VantagePoint, d routeset.Dest, r row) storedRow {
+	r.afterthought = a.afterthoughtOf(vp, d, &r)
 	stored := storedRow{Key: pathKey(a.dayForRow(r.At), vp, d), Body: r.encode(a.table, a.table.Addr(d))}
 	at := timeKey(r.At)
 	switch r.kind {
 	case adoptedRow:
 		stored.Key = append(stored.Key, at...)
 	case repeatRow:
-		// Its time outlasts it, in an empty row. A trace that comes late would otherwise seem to have held past this one.
-		a.write.Set(slices.Concat(stored.Key, at, []byte{byte(witnessed)}), []byte{})
+		// Its time outlasts it, in a row of its own. A trace that comes late would otherwise seem to have held past this one.
+		witness := blob.Writer{}
+		if r.sealed != 0 {
+			witness.Uint(r.packed())
+		}
+		a.write.Set(slices.Concat(stored.Key, at, []byte{byte(witnessed)}), witness)
 		if a.Follows(roster.SecondVersion) {
 			stored.Key = slices.Concat(stored.Key, timeKey(vp.repeatsSince(d, r.At)), []byte{byte(repeatRow)})
 		}
@@ -108,7 +115,7 @@ func timeKey(t route.Time) []byte { return order.AppendUint64(nil, uint64(t))[8-
 // repeatsSince returns from when on a path's repeats replace each other. The last before a change must stay, since a round
 // has its round trips from that one. A course forgets its changes, so no span is as long as it is kept.
 func (v *VantagePoint) repeatsSince(d routeset.Dest, at route.Time) route.Time {
-	since := route.TimeOf(at.Std().Truncate(event.SettleAfter))
+	since := max(spanOf(at), v.Closings.sparedUntil(d, at))
 	if v.courses.has(d) {
 		c := v.course(d)
 		since = max(since, c[len(c)-1].began)
@@ -137,7 +144,10 @@ func (r *row) encode(table *routeset.Table, dest route.Addr) []byte {
 		flags |= isMixed
 	}
 	w := make(blob.Writer, 0, 96)
-	w.Uint(flags | bitIf(r.short, isShort) | bitIf(r.weighed, isWeighed))
+	w.Uint(flags | bitIf(r.short, isShort) | bitIf(r.weighed, isWeighed) | bitIf(r.sealed != 0, isAfterthought))
+	if r.sealed != 0 {
+		w.Uint(r.packed())
+	}
 	if r.kind == repeatRow {
 		w.Uint(uint64(r.At))
 	}
@@ -193,6 +203,9 @@ func (s *State) decodeRow(key, value []byte, details bool) (row, error) {
 	fate, flags := in.Uint(), in.Uint()
 	r := row{sample: sample{fate: FateKind(fate & 7), event: event.ID(fate >> 3), source: routeset.Source(flags >> sourceShift & 3)}}
 	r.Mixed, r.short, r.weighed = flags&isMixed != 0, flags&isShort != 0, flags&isWeighed != 0
+	if flags&isAfterthought != 0 {
+		r.afterthought = unpackAfterthought(in.Uint())
+	}
 	if r.kind, r.At = kindAndTime(key); r.kind == repeatRow {
 		r.At = route.Time(in.Uint())
 	} else if r.kind == droppedRow {

@@ -56,6 +56,7 @@ type State struct {
 	// lastUndone is when the latest of the undone rounds that have left memory closed.
 	lastUndone route.Time
 	stirs      []stir
+	seal       seal
 	// strays holds the changes that were given to events which have no open ledger here yet.
 	strays       map[event.ID][]ChangeKey
 	sweep        sweepCursor

@@ -59,7 +59,8 @@ func (s *State) unseenPaths(view EventView, vp *VantagePoint, dests []routeset.D
 		return err
 	}
 	old := map[routeset.Dest]route.Trace{}
-	err = s.Traces(vp, dests, view.Event.Began, view.Details, func(d routeset.Dest, then route.Trace, _ routeset.Source) { old[d] = then })
+	how := readFrom(view.Event.Began, view.Details).asOf(view.Ledger)
+	err = s.traces(vp, dests, view.Event.Began, how, func(d routeset.Dest, then route.Trace, _ routeset.Source) { old[d] = then })
 	for i := 0; i < len(dests) && err == nil; i++ {
 		p := EventPath{Dest: dests[i], State: account.State(dests[i]), Old: served(old[dests[i]])}
 		if p.State.Reported() {

@@ -31,6 +31,8 @@ type VantagePoint struct {
 	Own *roaring.Bitmap `cbor:"73,keyasint,omitzero"`
 	// Arrivals says when imports gave paths their first routes, oldest first. It is never modified.
 	Arrivals []Arrival `cbor:"83,keyasint,omitempty"`
+	// Closings may be nil.
+	Closings *Closings `cbor:"95,keyasint,omitempty"`
 	// Stops says when its prober was not watching, and what it is doing now.
 	Stops    watched.Stops `cbor:"60,keyasint,omitzero"`
 	pathGaps pathGaps

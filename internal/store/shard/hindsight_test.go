@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package shard
 
 import (
@@ -10,7 +8,35 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/routeset"
+	"changewatch.dev/changewatch/internal/store/storetest"
 )
+
+// Round trips are compared too, but for those of background rounds, to which an import may add.
+func TestAClosedRoundNeverChanges(t *testing.T) {
+	eachStory(t, func(t *testing.T, seed uint64) {
+		f := newFixture(t)
+		story, closed, forms := newTeller(seed, f), map[roundID]storyRound{}, map[roundID]storetest.Forms{}
+		f.frozenAtOnce, story.confused = oneOf(story, 0, 1, usualFrozenAtOnce), false
+		for e := story.first(); f.version < storyLength; e = story.next() {
+			e.RetainDays = 1000
+			f.apply(e)
+			for _, l := range f.closed {
+				if l.background && !l.unseen {
+					forms[l.roundID()] = storetest.Forms{"route.Trace.Details": nil}
+				}
+			}
+			for id, now := range story.roundsOf(f, func(id roundID) bool { return !closed[id].closed || f.version%12 == 0 }) {
+				if was, seen := closed[id]; seen {
+					if diff := storetest.Diff(was, now, forms[id]); diff != "" {
+						t.Fatalf("by entry %d, round %v has changed in %s", f.version, id, diff)
+					}
+				} else if now.closed {
+					closed[id] = now
+				}
+			}
+		}
+	})
+}
 
 func TestALateImportChangesNoClosedRoundOfTheFirstFormat(t *testing.T) {
 	sample := readReleased[releasedSample](t, "format1-overlapping.zst")
