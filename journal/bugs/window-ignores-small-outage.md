@@ -2,7 +2,7 @@
 
 **Found by.** A tester, a model.
 
-**How it showed.** Three paths make no event. `paths --unreachable` listed them, and the window ended with "every path is back".
+**How it showed.** Three paths make no event. `paths --unreachable` listed them, and the window ended with "every path is back". Two more testers got the same from a reroute that traces could not place at the window's link, and that was therefore not tagged.
 
 **Cause.** The count read only the window's events and unwatched paths.
 

@@ -137,7 +137,8 @@ func (s *story) look(sights ...*alert.Sight) {
 	s.check(err)
 }
 
-func newStory(t *testing.T, paths int) *story {
+func newStory(t *testing.T, paths int, hops ...string) *story {
+	hops = append(hops, "192.0.2.3")
 	s := &story{T: t, Lone: &hosttest.Lone{Catalog: catalog.New(), Now: 1_800_000_000_000}}
 	client := &host.Client{Host: s, Peek: func(read func(*catalog.State)) { read(s.Catalog) }, Log: slog.New(slog.DiscardHandler)}
 	s.keeper = &Keeper{Book: &inventory.Book{Client: client}, Summons: &summons.Lists{}, Config: func() alert.Config { return alert.Config{} }}
@@ -145,7 +146,7 @@ func newStory(t *testing.T, paths int) *story {
 		s.paths = append(s.paths, &lifeOfPath{dest: fmt.Sprintf("198.18.%d.%d", 100+i/100, 100+i%100), old: s.way(usualWay), now: s.way(usualWay)})
 	}
 	s.pass(time.Minute)
-	_, err := s.keeper.SetWindow(t.Context(), &api.SetWindowRequest{Window: &api.Window{Name: "work", Hops: []string{"192.0.2.3"}}, Length: durationpb.New(time.Hour)})
+	_, err := s.keeper.SetWindow(t.Context(), &api.SetWindowRequest{Window: &api.Window{Name: "work", Hops: hops}, Length: durationpb.New(time.Hour)})
 	s.check(err)
 	s.pass(time.Minute)
 	return s
@@ -253,7 +254,7 @@ func TestNoStoryEndsInAnAllClearWithoutProof(t *testing.T) {
 	for seed := range uint64(300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 66))
-			s := newStory(t, 20+r.IntN(150))
+			s := newStory(t, 20+r.IntN(150), [][]string{nil, {"198.51.100.0/24"}}[seed%2]...) // no listing can go through so large a prefix
 			want := s.play(r)
 			got := s.end()
 			open := len(want.away) + want.unproven

@@ -115,7 +115,7 @@ func (d *Keeper) lasting(ctx context.Context, w *work) (map[string][]*api.Event,
 		return nil, err
 	}
 	events = slices.DeleteFunc(events, func(e *api.Event) bool {
-		return !w.covers(e.GetId()) && w.ever[e.GetId()] == 0 && (e.GetBackground() || w.through == "")
+		return !w.covers(e.GetId()) && w.ever[e.GetId()] == 0 && e.GetBackground()
 	})
 	byVP := map[string][]*api.Event{}
 	for _, e := range allRounds(events) {
@@ -135,15 +135,28 @@ func (d *Keeper) lasting(ctx context.Context, w *work) (map[string][]*api.Event,
 	return byVP, d.addLate(ctx, w, byVP)
 }
 
-// vantagePointsOf returns none for a round that was never the window's, and has no path through its hops.
+// vantagePointsOf returns none for a round that was never the window's, and shows no path to have left its place.
 func (d *Keeper) vantagePointsOf(ctx context.Context, w *work, e *api.Event) ([]string, error) {
-	if !w.covers(e.GetId()) && w.ever[e.GetId()] == 0 {
-		res, err := d.Host.CountPaths(ctx, &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Through: w.through})
-		if res.GetPaths() == 0 {
-			return nil, err
-		}
+	const drawn = 256
+	if w.covers(e.GetId()) || w.ever[e.GetId()] > 0 {
+		return d.VantagePointsOf(ctx, e)
+	}
+	req := &api.ListPathsRequest{EventId: e.GetId(), Round: e.GetRound(), States: host.Reported, Through: w.through}
+	all, err := d.Host.CountPaths(ctx, req)
+	if all.GetPaths() == 0 {
+		return nil, err
+	}
+	req.Routes, req.OneIn = true, all.GetPaths()/drawn
+	sample, err := host.Draw(ctx, d.Host.ListPaths, req, drawn)
+	if !slices.ContainsFunc(sample, func(p *api.Path) bool { return w.mayHaveMoved(e, p) }) {
+		return nil, err
 	}
 	return d.VantagePointsOf(ctx, e)
+}
+
+// mayHaveMoved is for a path of an event that the window does not cover, which was listed through its hops if it has any to go by.
+func (w *work) mayHaveMoved(e *api.Event, p *api.Path) bool {
+	return e.GetFromIgp() && (w.through != "" || w.ever[e.GetId()] > 0) || w.left(p.GetVantagePoint(), host.HopsOf(p.GetOldRoute()), host.HopsOf(p.GetNewRoute()))
 }
 
 // addLate adds the vantage points that missed a window's end, with the rounds that they found as they caught up.
@@ -194,7 +207,7 @@ func (d *Keeper) moved(ctx context.Context, w *work, vp string, events []*api.Ev
 		}
 		var its []*api.Path
 		err := d.EachPath(ctx, req, func(p *api.Path) {
-			if !wider || e.GetFromIgp() || w.left(vp, host.HopsOf(p.GetOldRoute()), host.HopsOf(p.GetNewRoute())) {
+			if !wider || w.mayHaveMoved(e, p) {
 				its = append(its, p)
 			}
 		})
