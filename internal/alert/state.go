@@ -48,6 +48,7 @@ type State struct {
 	Surveyed route.Time `cbor:"23,keyasint,omitempty"`
 	// Standings are those of the vantage points that are silent, or lately were. They begin at cluster version 4.
 	Standings map[string]Standing `cbor:"40,keyasint,omitempty"`
+	Restore   Restore             `cbor:"41,keyasint,omitzero"`
 }
 
 // Letter is a notice and the webhooks that have yet to accept it.

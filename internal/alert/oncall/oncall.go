@@ -73,6 +73,7 @@ func (d *Desk) Attend(ctx context.Context) {
 	jobs.Go(func() { d.Repeat(ctx, "judging events for alerts", (&watcher{Desk: d}).step) })
 	jobs.Go(func() { d.Repeat(ctx, "recording the progress of events", (&impact.Recorder{Client: d.Client}).Step) })
 	jobs.Go(func() { d.Repeat(ctx, "counting the paths that maintenance left behind", d.Keeper.Step) })
+	jobs.Go(func() { d.Repeat(ctx, "announcing alerts again after a restore", d.retell) })
 	jobs.Go(func() { d.Repeat(ctx, "following the IGP's topology", (&tunnel.Keeper{Book: d.Book}).Step) })
 	jobs.Go(func() { d.Repeat(ctx, "placing faults in tunnels", (&tunnel.Placer{Assessor: d.Assessor}).Step) })
 	jobs.Go(func() { d.Repeat(ctx, "filing what routers have said", d.Clerk.Step) })
