@@ -89,6 +89,10 @@ func (s *State) followDegradation(cfg Config, now route.Time, a *Degraded, seen 
 	d, was := proto.CloneOf(seen), a.Message.Is
 	d.Rules, d.AlertedAt, d.Paths, a.Message.Is = was.GetRules(), was.GetAlertedAt(), cmp.Or(d.GetPaths(), was.GetPaths()), d
 	var news []string
+	// A rule that has taken the place of one that is gone may be that one renamed.
+	renamed := slices.ContainsFunc(d.GetRules(), func(name string) bool {
+		return !slices.ContainsFunc(cfg.DegradationRules(), func(r Rule) bool { return r.Name == name })
+	})
 	for _, rule := range cfg.DegradationRules() {
 		if !slices.Contains(seen.GetRules(), rule.Name) {
 			continue
@@ -100,6 +104,7 @@ func (s *State) followDegradation(cfg Config, now route.Time, a *Degraded, seen 
 		for _, r := range cfg.Receivers {
 			switch {
 			case !rule.Tells(r.Name), !fresh && (slices.Contains(a.To, r.Name) || slices.Contains(a.Postings[rule.Name].To, r.Name) || d.GetEndedAt() != nil):
+			case renamed && slices.Contains(a.To, r.Name):
 			case r.Webhook != "":
 				a.To, news = including(a.To, r.Name), including(news, r.Name)
 			default:

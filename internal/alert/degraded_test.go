@@ -2,6 +2,7 @@ package alert
 
 import (
 	"testing"
+	"time"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
@@ -17,5 +18,17 @@ func TestAWebhookThatIsAddedDuringADegradationIsToldOfIt(t *testing.T) {
 	}
 	if old, added := len(s.Waiting("old")), len(s.Waiting("new")); old != 1 || added != 1 {
 		t.Errorf("the old webhook has %d notices, and the new one %d", old, added)
+	}
+}
+
+func TestRenamingARuleDoesNotTellOfASlowLinkAgain(t *testing.T) {
+	s, now := &State{}, route.Time(1_800_000_000_000)
+	for _, name := range []string{"slow", "slow-links"} {
+		now = now.Add(time.Minute)
+		cfg := Config{Rules: []Rule{{Name: name, MinDelay: time.Millisecond}}, Receivers: []Receiver{{Name: "pager", Webhook: "x"}}}
+		s.FollowDegradations(cfg, now, now, []DegradationSight{{Degradation: &api.Degradation{Id: "1", Rules: []string{name}, Latest: &api.Quality{Minute: wire.Stamp(now)}}}})
+	}
+	if notices := s.Waiting("pager"); len(notices) != 1 {
+		t.Errorf("the webhook is told %v", notices)
 	}
 }
