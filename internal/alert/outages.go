@@ -36,8 +36,9 @@ type Outage struct {
 	// Holds says that enough of its paths may be cut off to match. Threshold is how many that takes.
 	Holds     bool
 	Threshold uint32
-	// Ended is when the last of its events closed, or zero.
-	Ended route.Time
+	// Ended is when the last of its events closed, or zero. Outlives says that traces have since found enough paths cut off to match.
+	Ended    route.Time
+	Outlives bool
 	// Recovering says how far the checks have come, if only the wait for the rest of them holds it.
 	Recovering string
 	Shards     []int
@@ -58,6 +59,8 @@ type Tally struct {
 	// Relapsed is when it last paged anew.
 	Relapsed   route.Time `cbor:"8,keyasint,omitempty"`
 	Recovering string     `cbor:"9,keyasint,omitempty"`
+	// Outlived says that its events' end was not its own, so that the hold cannot count from there. It begins at cluster version 4.
+	Outlived bool `cbor:"20,keyasint,omitempty"`
 }
 
 // Relapse returns with how many paths an outage that was over but for a few has come again, or zero if it was not.
@@ -75,11 +78,11 @@ func (t *Tally) take(o *Outage, now route.Time, hold time.Duration) {
 	}
 	switch {
 	case o.Holds:
-		t.Calm = 0
-	case o.Ended != 0:
+		t.Calm, t.Outlived = 0, o.Ended != 0 && (t.Outlived || o.Outlives)
+	case o.Ended != 0 && !t.Outlived:
 		t.Calm = o.Ended
 	default:
-		t.Calm = cmp.Or(t.Calm, now)
+		t.Calm = max(cmp.Or(t.Calm, now), o.Ended)
 	}
 	switch {
 	case most > t.Peak+t.Peak/8:

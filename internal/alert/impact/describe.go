@@ -128,8 +128,6 @@ func (d *Assessor) draw(ctx context.Context, e *api.Event, filter *api.PathFilte
 	return sample.With(paths, short, req.GetOneIn())
 }
 
-func OneIn(e *api.Event, size uint32) uint32 { return host.OneIn(e, size) }
-
 // SampleOf reads round trips only if it is timed, since they are in the paths' histories.
 func (d *Assessor) SampleOf(ctx context.Context, e *api.Event, filter *api.PathFilter, size uint32, timed bool) (digest.Sample, []*api.Path, error) {
 	sample, paths, _, err := d.evenSample(ctx, e, filter, size, timed)

@@ -77,7 +77,7 @@ func (d *Assessor) SomeOf(ctx context.Context, id uint64, round uint32) ([]*api.
 	if err != nil {
 		return nil, err
 	}
-	req := &api.ListPathsRequest{EventId: id, Round: round, States: host.Reported, Routes: true, OneIn: OneIn(res.GetEvent(), fault.SampleSize)}
+	req := &api.ListPathsRequest{EventId: id, Round: round, States: host.Reported, Routes: true, OneIn: host.OneIn(res.GetEvent(), fault.SampleSize)}
 	return host.Draw(ctx, d.Host.ListPaths, req, fault.SampleSize)
 }
 

@@ -54,6 +54,7 @@ func TestATraceThatFallsSilentAtTheBreakShowsNoReturn(t *testing.T) {
 	s.run(describeEvery)
 	s.expect("opened")
 	s.mend(s.paths)
+	s.sitOutHold()
 	s.run(describeEvery)
 	s.expect("opened closed")
 }

@@ -137,7 +137,8 @@ func (r *ruling) noteEnd(o *alert.Outage, a *alert.Alert) error {
 			all = leftover{paths: all.paths + left.paths, back: all.back + left.back, away: all.away || left.away}
 		}
 	}
-	all.away = all.away || slices.ContainsFunc(o.Cuts, func(c outage.Cut) bool { return c.Paths > 0 && c.Traced > ended })
+	since := slices.DeleteFunc(slices.Clone(o.Cuts), func(c outage.Cut) bool { return c.Paths == 0 || c.Traced <= ended })
+	all.away, o.Outlives = all.away || len(since) > 0, r.holdsByCount(since) && !r.look.Mixed
 	if o.Ended = ended; o.Holds && !all.away && min(all.back, all.paths) >= leastChecks {
 		o.Recovering = fmt.Sprintf("%s of %s checked, all back", show.Number(all.back), show.Count(all.back+all.paths, "path"))
 	}

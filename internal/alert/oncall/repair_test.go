@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert"
 )
 
 func TestALargeOutageThatIsWhollyMendedSaysHowFarItsChecksHaveCome(t *testing.T) {
@@ -53,5 +54,32 @@ func TestAnOutageClosesOnRandomChecksOnlyIfTheyLeaveTooFewPathsForItsRule(t *tes
 		}
 		s.run(pastHold)
 		s.expect(want)
+	}
+}
+
+// sitOutHold checks that nobody is told anything for the hold.
+func (s *scene) sitOutHold() {
+	s.t.Helper()
+	before := len(s.state().Waiting("pager"))
+	if s.run(alert.DefaultHold); len(s.state().Waiting("pager")) != before {
+		s.t.Fatalf("within the hold the webhook is told %q", s.state().Waiting("pager")[before].GetSummary())
+	}
+}
+
+func TestAnOutageThatOutlivesItsEventHasAHoldOfItsOwn(t *testing.T) {
+	for _, status := range []api.EventStatus{undone, settled} {
+		s := newScene(t, cut)
+		s.refuse("ams", 100)
+		s.run(time.Minute)
+		s.end(status)
+		s.run(time.Second)
+		left := s.paths[:10]
+		s.mend(s.paths[10:])
+		s.truth = map[*api.Path]*api.Route{}
+		s.run(pastHold)
+		s.mend(left)
+		s.sitOutHold()
+		s.run(2 * describeEvery)
+		s.expect("opened closed")
 	}
 }

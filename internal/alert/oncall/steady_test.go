@@ -17,6 +17,7 @@ func TestRenamingARuleIsNoAllClear(t *testing.T) {
 	s.run(time.Minute)
 	s.expect("opened updated")
 	s.mend(s.paths)
+	s.sitOutHold()
 	s.run(time.Minute)
 	s.expect("opened updated closed")
 }

@@ -127,7 +127,9 @@ func TestAnAlertStaysWhileItsPathsAreCutOff(t *testing.T) {
 			if s.expect("opened"); !strings.Contains(s.state().Alerts[0].Message().GetSummary(), "has left 6 paths unreachable") {
 				t.Errorf("the alert now says %q", s.state().Alerts[0].Message().GetSummary())
 			}
-			s.mend(s.paths[:2])
+			if s.mend(s.paths[:2]); c.status == settled { // in the other cases, no trace since the undo has found them cut off
+				s.sitOutHold()
+			}
 			s.run(describeEvery)
 			if summary := s.expect("opened closed")[1].GetSummary(); strings.Contains(summary, "has left") {
 				t.Errorf("the closing says %q", summary)

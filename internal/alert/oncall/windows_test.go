@@ -126,6 +126,7 @@ func TestAnAllowedOutageThatSettlesAndOutlastsItsWindowPages(t *testing.T) {
 		s.run(time.Minute)
 		s.expect("window_ended opened")
 		s.mend(s.paths)
+		s.sitOutHold()
 		s.run(time.Minute)
 		if summary := s.expect("window_ended opened closed")[2].GetSummary(); strings.Contains(summary, "count as normal") {
 			t.Errorf("the closing says %q", summary)
