@@ -473,6 +473,12 @@ func (n *Node) address(c *core.Node, name string) string {
 // that the disk is the one it last ran with; if it is not, acknowledged data may be lost.
 func (n *Node) Trust() { n.with((*core.Node).Trust) }
 
+// HearDamaged ends the wait for a server that cannot start because its disk is damaged, if only a minority has lost data.
+func (n *Node) HearDamaged(name string) { n.with(func(c *core.Node) { c.HearDamaged(name) }) }
+
+// IsDamage reports whether Open failed because a stored file is wrong or missing.
+func IsDamage(err error) bool { return disk.IsDamage(err) }
+
 // Failed is closed when the server cannot go on, because of its disk above all. The process should then exit.
 func (n *Node) Failed() <-chan struct{} { return n.failed.Done() }
 

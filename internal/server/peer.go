@@ -62,6 +62,7 @@ func (s *Server) peerRoutes() {
 	askSurvey.Handle(s.mux, most, s.surveyHere)
 	relaySync.Handle(s.mux, maxSyncRequest, s.sync)
 	callSource.Handle(s.mux, most, s.succession.Answer)
+	tellDamaged.Handle(s.mux, most, s.hearDamaged)
 	askKept.Handle(s.mux, most, s.keptHere)
 	askLeadership.Handle(s.mux, most, s.leadershipHere)
 }

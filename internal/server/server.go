@@ -106,7 +106,11 @@ func Open(cfg Config) (*Server, error) {
 	s.metrics = metrics.New(s, append(s.feeds.Collectors(), metrics.CoreWait(s.door.Wait))...)
 	if s.replicas, err = openReplicas(cfg, s.peers, s.metrics.Locked, s.addShard); err != nil {
 		s.feeds.Close()
-		return nil, errors.Join(err, s.listener.Close())
+		closing := s.listener.Close()
+		if replica.IsDamage(err) {
+			s.ownUpToDamage()
+		}
+		return nil, errors.Join(err, closing)
 	}
 	s.succession = s.watchSuccession()
 	if err := s.succession.Recall(); err != nil {

@@ -138,7 +138,7 @@ func (g *group) surveyBeyond(s *survey) {
 	switch catalog := g.node.groups[roster.Catalog]; {
 	case g.recovered:
 	case g == catalog:
-		s.missing, s.early = append(s.missing, g.node.unanswered()...), g.node.listening()
+		s.missing, s.early = append(s.missing, g.withoutDamaged(g.node.unanswered(), g.record.Known.Voters)...), g.node.listening()
 	case !catalog.recovered:
 		s.missing, s.early = append(s.missing, catalog.survey().missing...), true
 	}

@@ -86,6 +86,7 @@ type peer struct {
 	era       uint64  // in which that was made, or zero if none has come
 	answer    *Report // its last report from disk
 	answering bool    // our answer to it waits for the disk
+	damaged   bool    // it has said so of its disk, since its last run
 	misfit    string  // why it cannot be in one cluster with this server
 }
 

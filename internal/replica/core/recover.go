@@ -74,7 +74,7 @@ func (n *Node) learn(theirs incarnations) {
 			continue
 		}
 		if p := n.peer(i.Server); p != nil {
-			p.urgent, p.appends, p.round, p.report = nil, nil, nil, nil
+			p.urgent, p.appends, p.round, p.report, p.damaged = nil, nil, nil, nil, false
 			p.runs, p.started = append(p.runs[max(0, len(p.runs)-runsKept):], before), n.now
 		}
 		for _, g := range n.groups {
@@ -269,7 +269,7 @@ func (g *group) surveyVoters(s *survey, voters []roster.ID) {
 		}
 	}
 	if whole <= len(voters)-quorum(len(voters)) && !g.sealHolds() {
-		s.missing, s.unvouched = append(s.missing, silent...), true
+		s.missing, s.unvouched = append(s.missing, g.withoutDamaged(silent, voters)...), true
 	}
 }
 
