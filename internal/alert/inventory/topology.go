@@ -130,7 +130,7 @@ func (d *Book) HiddenAt(ctx context.Context, hops []route.Addr) (route.Crossings
 	if m == nil {
 		return nil, err
 	}
-	steps, err := d.Steps(ctx, m)
+	steps, err := d.Host.CountSteps(ctx, m.Hops()) // afresh, since a route that was just stored may take a new one
 	return m.Crossings(steps, m.At(hops)), err
 }
 
