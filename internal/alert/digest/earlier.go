@@ -21,6 +21,7 @@ func (r Round) Spare(s Sample, elsewhere Elsewhere) {
 	}
 	since := map[*move]func(route.Route) bool{}
 	spared, traced := map[Name]bool{}, map[Name]bool{}
+	var apart []*move
 	for _, some := range []Sample{s, r.Others} {
 		for i := range some {
 			m, name := some[i], Name{some[i].vp, some[i].dest}
@@ -34,7 +35,7 @@ func (r Round) Spare(s Sample, elsewhere Elsewhere) {
 				some[i].spared = test
 			} else if since[&some[i]] = test; len(t.Stays) > 0 && !m.added {
 				if traced[name] = true; test(t.Stays[len(t.Stays)-1].Route) {
-					spared[name] = true
+					spared[name], apart = true, append(apart, &some[i])
 				}
 			}
 		}
@@ -43,7 +44,22 @@ func (r Round) Spare(s Sample, elsewhere Elsewhere) {
 		for m, test := range since {
 			m.spared = test
 		}
+	} else if hop := lastShared(apart); hop.Answers() {
+		for _, m := range apart { // they speak only for the paths that go where they all do
+			m.lostHop = hop
+		}
 	}
+}
+
+// lastShared returns the last router on the usual routes of all of some paths, or silence.
+func lastShared(all []*move) route.Addr {
+	for i := 0; len(all) > 0 && i < len(all[0].usual.Hops); i++ {
+		hop := all[0].usual.At(len(all[0].usual.Hops) - i)
+		if hop.Answers() && hop != all[0].dest && !slices.ContainsFunc(all, func(m *move) bool { return !m.usual.Crosses(hop) }) {
+			return hop
+		}
+	}
+	return route.Silent
 }
 
 // timesOf returns when a trail last had a route, or else some time. One from before the round is none of its passing harm.

@@ -23,6 +23,8 @@ type Break struct {
 	astray, around bool
 	// partial says that the usual route is not known.
 	partial bool
+	// through is when the path last got through, if that is known.
+	through route.Time
 }
 
 // BreakOf places a path's trace.
@@ -33,7 +35,9 @@ func BreakOf(t inventory.Territory, dest route.Addr, usual, short route.Route) B
 // OfSpell places a path that is cut off. A server of the last release tells only the hops on either side of the break.
 func OfSpell(t inventory.Territory, p cutoff.Path) Break {
 	if len(p.Way.Hops) > 0 {
-		return BreakOf(t, p.Dest, p.Way, p.Short)
+		b := BreakOf(t, p.Dest, p.Way, p.Short)
+		b.through = p.Through
+		return b
 	}
 	short := route.Route{Hops: route.Trim([]route.Addr{p.After}), Stop: route.Dark}
 	usual := route.Route{Hops: []route.Addr{p.After, p.Beside, p.Dest}, Stop: route.Reached}
@@ -67,6 +71,9 @@ func (b Break) Ahead() []route.Addr {
 	}
 	return slices.DeleteFunc(slices.Clone(lost), func(hop route.Addr) bool { return !hop.Answers() })
 }
+
+// Astray reports whether it ends off the usual route, so that it is not known which link comes next.
+func (b Break) Astray() bool { return b.astray }
 
 // Barred reports whether the last router has said that it stops the packets itself.
 func (b Break) Barred() bool { return b.short.Barred() }
@@ -151,6 +158,15 @@ func (b Break) Places() []alert.Place {
 	}
 	if b.Unrouted() || len(b.Ahead()) == 0 && !b.Barred() {
 		places = append(places, alert.Place{Addr: b.dest, AS: uint32(origin)})
+	}
+	return places
+}
+
+// Nearby adds the link out of a router that refuses packets. Work there explains it unless that router has a way round.
+func (b Break) Nearby() []alert.Place {
+	places := b.Places()
+	if ahead := b.Ahead(); b.Unrouted() && !b.astray && b.short.Stop == route.Unreachable {
+		places = append(places, b.t.PlacesOf(b.link(b.last(), ahead[0]))...)
 	}
 	return places
 }

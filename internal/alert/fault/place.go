@@ -44,7 +44,7 @@ type Place struct {
 	// rivals are further hops at which it may be, or show in another direction or IP version.
 	rivals []route.Addr
 	ways   ways
-	// reroute says that most paths have a way round it, and astray that it explains too few of the others to go by.
+	// reroute says that a path was traced on a way round its cause, or that most have one, and astray that it explains too few of the others to go by.
 	reroute, astray bool
 }
 
@@ -56,14 +56,19 @@ func PlaceOf(t inventory.Territory, e *api.Event, paths []*api.Path) *Place {
 	for _, end := range c.GetEnds() {
 		p.ends = append(p.ends, inventory.AddrOf(end))
 	}
-	for _, s := range e.GetSuspects() {
-		p.rivals = append(p.rivals, inventory.AddrOf(s))
+	if inventory.HasPort(c) {
+		p.link = t.Inventory.WholeLink(p.ends[len(p.ends)-1])
 	}
 	cut := p.follow(paths)
+	if !p.reroute || len(p.rivals) == 0 { // the hops that paths went round are better evidence
+		for _, s := range e.GetSuspects() {
+			p.rivals = append(p.rivals, inventory.AddrOf(s))
+		}
+	}
 	p.rivals = slices.Compact(slices.SortedFunc(slices.Values(p.rivals), route.Addr.Compare))
 	if inventory.HasPort(c) {
 		far := p.ends[len(p.ends)-1]
-		if p.link = t.Inventory.WholeLink(far); !t.Knows(far) && !p.reroute {
+		if !t.Knows(far) && !p.reroute {
 			p.rivals = append(p.rivals, ports.FarEnds(far)...)
 		}
 		// A router that still passes paths is not why they have left its link.
@@ -106,6 +111,10 @@ func (p *Place) follow(paths []*api.Path) (cut []Break) {
 				p.rivals = append(p.rivals, slices.DeleteFunc(slices.Clone(z.Old), func(hop route.Addr) bool { return !named(p.routers, hop) || hop == dest })...)
 			}
 		}
+		_, there := p.on(was)
+		if _, still := p.on(is); there == Here && still != Here {
+			p.reroute = true
+		}
 		if !short {
 			through = append(through, func() { p.ways.add(is, zones[0].NewAt, wire.Time(path.GetNewRoute().GetMeasuredAt())) })
 		}
@@ -113,9 +122,12 @@ func (p *Place) follow(paths []*api.Path) (cut []Break) {
 	for _, add := range through { // now that all aliases are known
 		add()
 	}
-	p.reroute = round > len(cut)
+	p.reroute = p.reroute || round > len(cut)
 	return cut
 }
+
+// Refine places a break anew, with the addresses that the round's paths have shown to be one router's.
+func (p *Place) Refine(b Break) Break { return b.by(p.routers) }
 
 // Judge sets a break against the place, given when it was first traced. If that goes by other paths' way round,
 // it also says since when they have had one: an earlier trace may only have been waiting for it.
@@ -125,7 +137,7 @@ func (p *Place) Judge(b Break, from route.Time) (Verdict, route.Time) {
 	} else if b.partial {
 		return Perhaps, 0
 	}
-	b = b.by(p.routers)
+	b = p.Refine(b)
 	switch v, since := p.judge(b); {
 	case v == Elsewhere && p.astray && !b.Barred() && !b.around:
 		return Perhaps, 0
@@ -164,6 +176,8 @@ func (p *Place) judge(b Break) (Verdict, route.Time) {
 		return Elsewhere, 0
 	case b.astray && p.ways.reach(b.short.Last()) != 0: // other paths get through that router, so it is the detour that is broken
 		return Elsewhere, p.ways.reach(b.short.Last())
+	case b.astray && p.reroute && found == Here:
+		return Elsewhere, round
 	case round != 0 && p.reroute && (!next || b.astray):
 		return Elsewhere, round
 	case round != 0 && p.reroute && b.short.Stop == route.Unreachable:
@@ -197,10 +211,10 @@ func (p *Place) judgePast(b Break, ttl int, found Verdict) Verdict {
 	switch {
 	case atRouter && !beyond && p.ways.reach(b.usual.At(ttl)) == 0:
 		return Here
-	case p.reroute, b.around && (beyond || found == Here), beyond && (b.Barred() || p.cause.GetSure() && found == Here):
+	case p.reroute, beyond, b.around && found == Here:
 		return Elsewhere
 	}
-	return Perhaps // a guess may be a hop early, and replies may be lost on their way back
+	return Perhaps // a guess may be a hop early
 }
 
 // judgeApart is for a path whose usual route does not cross the place.
@@ -211,7 +225,7 @@ func (p *Place) judgeApart(b Break) Verdict {
 		return Here
 	case !p.Shows(b.dest) && !(p.reroute && b.around):
 		return Perhaps
-	case p.reroute, p.cause.GetSure() && len(p.link) > 0 && p.t.Knows(p.link[0]):
+	case p.reroute, len(p.link) > 0 && b.through > p.began, p.cause.GetSure() && len(p.link) > 0 && p.t.Knows(p.link[0]):
 		return Elsewhere
 	}
 	return Perhaps

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
@@ -20,14 +21,19 @@ import (
 // cutOf judges a path by its own traces.
 func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
 	b := fault.OfSpell(r.notes.Territory, p)
-	c, e, verdict := r.named(p, b), r.events[p.Event], fault.Perhaps
+	e, verdict := r.eventOf(p.Event), fault.Perhaps
+	if e != nil {
+		b = r.placeOf(e).Refine(b)
+	}
+	c := r.named(p, b)
 	for e != nil {
 		var since route.Time
 		if verdict, since = r.placeOf(e).Judge(b, p.From); verdict != fault.Elsewhere && (verdict != fault.Beside || !r.quiet(e)) {
 			break
 		}
-		c.Event, c.Earlier, c.Since, c.Apart, e = c.Earlier, 0, max(c.Since, since), c.Earlier == 0, r.events[c.Earlier]
+		c.Event, c.Earlier, c.Since, c.Apart, e = c.Earlier, 0, max(c.Since, since), c.Earlier == 0, r.eventOf(c.Earlier)
 	}
+	e = r.events[c.Event]
 	if e.GetClosedAt() != nil && p.From > wire.Time(e.GetClosedAt()) { // only its place can tell whether the event has left it so
 		c.Event, c.Earlier, e = 0, c.Event, nil
 	}
@@ -36,13 +42,37 @@ func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
 		c.Blamed = r.blamed(e.GetCause(), c)
 		c.Ripe = r.cfg.Ripe(e, r.now.Std()) && p.Traced > wire.Time(e.GetClosedAt())
 	} else {
-		c.Quiet = !b.Concerns(r.rule) || r.allowed(c, b.Places, r.now) || c.From < r.from
+		places := b.Nearby
+		if c.Since != 0 {
+			places = b.Places
+		}
+		c.Quiet = !b.Concerns(r.rule) || r.allowed(c, places, r.now) || c.From < r.from
 		c.Ripe = r.now.Sub(p.From) >= r.cfg.Waits()+eventAwaited
 	}
 	if c.Ripe && r.confirmed(c) {
 		c.Sure = float64(p.Paths)
 	}
 	return c
+}
+
+// eventOf also reads an event that is too old or small to matter to the rule, since it may be told of for a path that it reports.
+func (r *ruling) eventOf(id uint64) *api.Event {
+	if e := r.events[id]; e != nil || id == 0 {
+		return e
+	} else if r.further[id] = true; len(r.further) > mostTolls {
+		delete(r.further, id)
+		return nil
+	}
+	e, _ := r.event(id, describeEvery) // the path then stays with it
+	return e
+}
+
+// event reads one for all rules.
+func (l *looking) event(id uint64, life time.Duration) (*api.Event, error) {
+	return remember(l, question{topic: wholeEvent, event: id, told: life.String()}, life, func() (*api.Event, error) {
+		res, err := l.Host.GetEvent(l.ctx, &api.GetEventRequest{Id: id})
+		return res.GetEvent(), err
+	})
 }
 
 // named gives a break the names by which alerts know it again.
@@ -67,7 +97,7 @@ func (r *ruling) named(p cutoff.Path, b fault.Break) outage.Cut {
 	}
 	switch {
 	case c.At == "", p.Refused && (c.Unrouted || p.Short.Stop != route.Unreachable):
-	case len(ahead) == 0:
+	case len(ahead) == 0, b.Astray():
 		c.Link = "past " + c.Router
 	default:
 		c.Link = name(ahead[0])
@@ -87,11 +117,13 @@ func (r *ruling) blamed(cause *api.Cause, c outage.Cut) string {
 
 // placeOf reads a few of an event's paths. Small events go by their causes alone once there are many.
 func (l *looking) placeOf(e *api.Event) *fault.Place {
-	if p := l.places[e.GetId()]; p != nil {
-		return p
+	l.mu.Lock()
+	place, known := l.places[e.GetId()], len(l.places)
+	if l.mu.Unlock(); place != nil {
+		return place
 	}
 	var paths []*api.Path
-	if len(l.places) < mostTolls || e.GetTally().GetReported() >= fault.SampleSize {
+	if known < mostTolls || e.GetTally().GetReported() >= fault.SampleSize {
 		life := lifeOf(e)
 		if l.now.Sub(wire.Time(e.GetOpenedAt())) < l.cfg.Waits()+eventAwaited {
 			life = youngEvery
@@ -99,7 +131,10 @@ func (l *looking) placeOf(e *api.Event) *fault.Place {
 		// Without them no path is taken from the event, nor excused by it, unless the cause shows that.
 		paths, _ = remember(l, about(e, pathsOfPlace, ""), life, func() ([]*api.Path, error) { return l.SomeOf(l.ctx, e.GetId(), e.GetRound()) })
 	}
-	l.places[e.GetId()] = fault.PlaceOf(l.Annotator().Territory, e, paths)
+	place = fault.PlaceOf(l.Annotator().Territory, e, paths)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.places[e.GetId()] = cmp.Or(l.places[e.GetId()], place) // all rules go by the same
 	return l.places[e.GetId()]
 }
 
@@ -117,7 +152,7 @@ func (r *ruling) quietIn(e *api.Event, verdict fault.Verdict, c outage.Cut, b fa
 	case verdict == fault.Here, len(c.Way.Hops) == 0, e.GetCause() != nil && !r.placeOf(e).Shows(c.Dest):
 		return !concerns || r.excused(e)
 	default:
-		return !concerns && !b.Concerns(r.rule) || r.excused(e) && r.allowed(c, b.Reach, ended)
+		return !concerns && !b.Concerns(r.rule) || r.excused(e) && r.allowed(c, b.Reach, ended) || r.allowed(c, b.Places, ended)
 	}
 }
 

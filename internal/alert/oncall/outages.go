@@ -41,31 +41,41 @@ type ruling struct {
 	claimants []*alert.Alert
 	events    map[uint64]*api.Event
 	tolls     map[uint64]*toll
+	// further are the other events that its paths have led to.
+	further map[uint64]bool
 	// Paths that were cut off before from are no news, and traces before fresh confirm nothing.
 	from, fresh route.Time
+	// lostAt is when a shard last lost its data.
+	lostAt route.Time
 }
 
 // outages divides the paths that are cut off, for each rule on those.
 func (l *looking) outages() error {
-	for _, rule := range l.cfg.InForce() {
-		if rule.MinUnreachable == 0 {
-			continue
-		}
-		r := &ruling{looking: l, rule: rule, notes: l.Annotator(), claimants: l.state.Claimants(l.cfg.Config, rule.Name), events: map[uint64]*api.Event{}, tolls: map[uint64]*toll{}}
+	rules := slices.DeleteFunc(slices.Clone(l.cfg.InForce()), func(r alert.Rule) bool { return r.MinUnreachable == 0 })
+	rulings, cuts, notes := make([]*ruling, len(rules)), make([]outage.Cuts, len(rules)), l.Annotator()
+	failed, err := l.readForEach(rules, func(i int, rule alert.Rule) (err error) {
+		r := &ruling{looking: l, rule: rule, notes: notes, claimants: l.state.Claimants(l.cfg.Config, rule.Name), events: map[uint64]*api.Event{}, tolls: map[uint64]*toll{}, further: map[uint64]bool{}}
 		r.from, r.fresh = l.state.LastAllowed(l.since.Add(-newsFor), l.now)
-		r.fresh = max(r.fresh, l.now.Add(-recountEvery))
-		cuts, err := r.cuts()
-		if err != nil && connect.CodeOf(err) != connect.CodeNotFound { // it may name a vantage point that has not come yet, or has gone
-			return err
-		}
-		if err := r.divide(cuts); err != nil {
+		r.fresh, rulings[i] = max(r.fresh, l.now.Add(-recountEvery)), r
+		cuts[i], err = r.cuts()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for i, r := range rulings {
+		if failed[i] { // its alerts can only get worse
+			for _, a := range r.claimants {
+				l.look.Lost = append(l.look.Lost, a.ID)
+			}
+		} else if err := cmp.Or(r.noteLost(r.lostAt), r.divide(cuts[i])); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// cuts returns the rule's paths that are cut off, with what their events add.
+// cuts returns the rule's paths that are cut off, with what their events add. It runs beside those of other rules.
 func (r *ruling) cuts() (cuts outage.Cuts, err error) {
 	if r.tracked, err = r.reserve(r.rule); err != nil {
 		return nil, err
@@ -102,7 +112,8 @@ func (r *ruling) cuts() (cuts outage.Cuts, err error) {
 		cuts = append(cuts, byEvent[id]...)
 	}
 	cuts.InferOnce()
-	return cuts, r.noteLost(set.LostAt)
+	r.lostAt = set.LostAt
+	return cuts, nil
 }
 
 func (r *ruling) matches(cuts outage.Cuts, size outage.Size) bool {
@@ -177,10 +188,10 @@ func (r *ruling) noteEvent(o *alert.Outage, wanted bool) error {
 	if !wanted || o.Event == 0 {
 		return nil
 	}
-	res, err := r.Host.GetEvent(r.ctx, &api.GetEventRequest{Id: o.Event})
+	e, err := r.event(o.Event, thisLook)
 	if err == nil {
-		o.Event = res.GetEvent().GetId()
-		r.sight(res.GetEvent())
+		o.Event = e.GetId()
+		r.sight(e)
 		r.outageRules[o.Event] = append(r.outageRules[o.Event], o.Rule)
 	} else if connect.CodeOf(err) == connect.CodeNotFound {
 		o.Event = 0

@@ -7,9 +7,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"changewatch.dev/changewatch/api"
@@ -22,6 +24,8 @@ import (
 const (
 	// describeEvery spaces the descriptions of an event that goes on, since each reads all its paths.
 	describeEvery = 10 * time.Second
+	// thisLook is the life of an answer that no other look may use.
+	thisLook = time.Nanosecond
 	// recountEvery spaces the counts of the tracked paths that pass a rule's filters.
 	recountEvery = time.Minute
 	// shiftsRead is how many of an event's paths say whether it left a window's hops. Every event in a window is asked.
@@ -78,6 +82,7 @@ const (
 	weightOfPaths
 	tollOfRound
 	pathsOfPlace
+	wholeEvent
 	drawOfRound
 	shiftsOfPaths
 	scopeOfHops
@@ -101,6 +106,8 @@ type answer struct {
 type looking struct {
 	// Desk reads the shards that answer.
 	*Desk
+	// mu guards asked, places, unread and look.Tracked while rules are read side by side. It is never held across a call.
+	mu             sync.Mutex
 	known, asked   map[question]answer
 	ctx            context.Context
 	cfg            *setup
@@ -114,6 +121,8 @@ type looking struct {
 	outageRules map[uint64][]string
 	// unread are the events that could not be read, with why.
 	unread map[uint64]error
+	// unjudged is why some rules could not be read for.
+	unjudged error
 }
 
 // heed makes the watcher do without the shards that are silent, and only those.
@@ -175,7 +184,10 @@ func (w *watcher) step(ctx context.Context) error {
 		delete(l.sights, id)
 		w.Complain(&w.complained, fmt.Sprint("judging event ", id), err)
 	}
-	look.Partial = len(silent)+len(l.unread) > 0
+	if l.unjudged != nil {
+		w.Complain(&w.complained, "judging some rules", l.unjudged)
+	}
+	look.Partial = len(silent)+len(l.unread) > 0 || l.unjudged != nil
 	for _, id := range slices.Sorted(maps.Keys(l.sights)) {
 		look.Events = append(look.Events, l.sights[id])
 	}
@@ -196,7 +208,9 @@ func (w *watcher) step(ctx context.Context) error {
 // remember returns the last answer to a question if that is younger than life, and otherwise asks.
 func remember[T any](l *looking, q question, life time.Duration, ask func() (T, error)) (T, error) {
 	q.setup = l.cfg
+	l.mu.Lock()
 	a, ok := l.asked[q]
+	l.mu.Unlock()
 	if !ok {
 		a, ok = l.known[q]
 	}
@@ -207,6 +221,8 @@ func remember[T any](l *looking, q question, life time.Duration, ask func() (T, 
 		}
 		a = answer{l.now, value}
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.asked[q] = a
 	return a.value.(T), nil
 }
@@ -240,28 +256,47 @@ func (l *looking) sight(e *api.Event) *alert.Sight {
 	return l.sights[e.GetId()]
 }
 
-// matching finds the events that each rule on moved paths matches.
-func (l *looking) matching() error {
-	for _, rule := range l.cfg.InForce() {
-		if rule.MinUnreachable > 0 {
-			continue
-		}
-		// A rule may name a vantage point that has not come yet, or has gone.
-		if err := l.match(rule); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
-			return err
-		}
+// readForEach reads for many rules at once, since each read waits for a quorum, and an operator may have a rule for each customer.
+// The look does without those that fail, unless all do.
+func (l *looking) readForEach(rules []alert.Rule, read func(int, alert.Rule) error) (failed []bool, _ error) {
+	const atOnce = 64
+	var all errgroup.Group
+	all.SetLimit(atOnce)
+	failed = make([]bool, len(rules))
+	for i, rule := range rules {
+		all.Go(func() error {
+			if err := read(i, rule); err != nil && connect.CodeOf(err) != connect.CodeNotFound { // it may name a vantage point that has not come yet, or has gone
+				failed[i] = true
+				return err
+			}
+			return nil
+		})
 	}
-	return nil
+	err := all.Wait()
+	if !slices.Contains(failed, false) {
+		return failed, err
+	}
+	l.unjudged = cmp.Or(l.unjudged, err)
+	return failed, nil
 }
 
-func (l *looking) match(rule alert.Rule) error {
-	if _, err := l.reserve(rule); err != nil {
+// matching finds the events that each rule on moved paths matches.
+func (l *looking) matching() error {
+	rules := slices.DeleteFunc(slices.Clone(l.cfg.InForce()), func(r alert.Rule) bool { return r.MinUnreachable > 0 })
+	events := make([][]*api.Event, len(rules))
+	_, err := l.readForEach(rules, func(i int, rule alert.Rule) (err error) {
+		if _, err = l.reserve(rule); err == nil {
+			events[i], err = l.AllEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.since), Filter: rule.Filter(), MinPaths: rule.Least(0)})
+		}
 		return err
+	})
+	for i := 0; i < len(rules) && err == nil; i++ {
+		err = l.match(rules[i], events[i])
 	}
-	events, err := l.AllEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.since), Filter: rule.Filter(), MinPaths: rule.Least(0)})
-	if err != nil {
-		return err
-	}
+	return err
+}
+
+func (l *looking) match(rule alert.Rule, events []*api.Event) error {
 	whose := l.Annotator().Territory
 	for _, e := range events {
 		if !l.cfg.Ripe(e, l.now.Std()) || !whose.Concerns(rule, e.GetCause()) {
@@ -278,6 +313,8 @@ func (l *looking) match(rule alert.Rule) error {
 func (l *looking) reserve(rule alert.Rule) (uint32, error) {
 	tracked, err := l.count(rule, trackedInReserve)
 	if tracked > 0 {
+		l.mu.Lock()
+		defer l.mu.Unlock()
 		l.look.Tracked[rule.Name] = tracked
 	}
 	return tracked, err
@@ -441,6 +478,8 @@ func (l *looking) setAside(id uint64, err error) error {
 	case code == connect.CodeUnavailable || l.ctx.Err() != nil:
 		return err
 	default:
+		l.mu.Lock()
+		defer l.mu.Unlock()
 		l.unread[id] = err
 	}
 	return nil
