@@ -3,6 +3,8 @@ package plan_test
 import (
 	"testing"
 	"time"
+
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 func TestPathsThatWereTracedJustBeforeProbingStoppedAreInTheEventThatFollows(t *testing.T) {
@@ -51,4 +53,24 @@ func TestPathsThatWereRuledOnBetweenAnOutageAndAnElectionAreInTheEvent(t *testin
 			})
 		})
 	}
+}
+
+func TestAChangeThatWasDismissedWhileNothingWasProbedNamesItsEventLater(t *testing.T) {
+	playStoppages(t, []time.Duration{25 * second}, func(w *world, stop func()) {
+		w.warmedUp()
+		w.failWest()
+		failed := w.now
+		w.await(30*second, "the first change", func() bool { return w.changesSince(failed) > 0 })
+		stop()
+		id := w.awaitEvent(30*second, 1)
+		w.awaitVerified(time.Minute, id, west)
+		w.run(30 * second)
+		for p := range w.paths(west) {
+			for _, step := range w.history(p) {
+				if step.Fate == shard.NotSpreading {
+					w.Fatalf("%s", w.story(p))
+				}
+			}
+		}
+	})
 }

@@ -9,5 +9,3 @@
 **Fix.** It goes by its age alone, from 6 to 30 s, whether or not it has a fate.
 
 **Test.** `TestAListedPathsMoveOutlivesAnElectionOrAGapInProbing`.
-
-**Left.** The change keeps the fate `not_spreading` if that was due before its event came.

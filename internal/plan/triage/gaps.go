@@ -8,6 +8,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -21,6 +22,13 @@ type gaps struct {
 	tracing int
 	// dismissed holds the changes that earlier leaders found no event for. It is nil until it is needed.
 	dismissed []*shard.Change
+	// unsampled has those that were cut short, and may have been dismissed for that, until an event has them or it is too late.
+	unsampled []unsampled
+}
+
+type unsampled struct {
+	*shard.Change
+	until route.Time
 }
 
 // NoteResult notices that probing has stopped and started again, by the times of two results in a row.
@@ -122,6 +130,9 @@ func (p *Triage) makeUp(now route.Time, v *scene.Vantage) {
 			return
 		}
 		c := term.Pop(&g.cutShort)
+		if !slices.ContainsFunc(g.unsampled, func(o unsampled) bool { return o.Key == c.Key }) {
+			g.unsampled = term.Newest(append(g.unsampled, unsampled{c, now.Add(term.Pursuit)}), mostReviewed)
+		}
 		if !v.Wanted(c.Key.Dest) || !p.unexplained(v, c) {
 			continue
 		}
@@ -136,6 +147,28 @@ func (p *Triage) makeUp(now route.Time, v *scene.Vantage) {
 		v.Urge(t)
 		g.tracing++
 	}
+}
+
+// reviseFates gives each of those to the event, if any, that has proved its path to have made that very move.
+func (p *Triage) reviseFates(now route.Time, v *scene.Vantage) {
+	g := &p.at(v).gaps
+	g.unsampled = slices.DeleteFunc(g.unsampled, func(c unsampled) bool {
+		for _, id := range v.Reporting(c.Key.Dest) {
+			l := p.State.Event(id)
+			if l.Account(v.VantagePoint).State(c.Key.Dest) != ledger.Changed || len(route.Diff(c.New, v.Stored(c.Key.Dest))) > 0 {
+				continue
+			}
+			if old := p.State.Before(l, v.VantagePoint, c.Key.Dest); len(old.Hops) > 0 && len(route.Diff(old, c.Old)) == 0 {
+				if r, ok := p.State.Revision(c.Key, id); ok {
+					p.Decisions.Revised = append(p.Decisions.Revised, r)
+					return true
+				} else if !p.State.Awaits(c.Key) {
+					return true
+				}
+			}
+		}
+		return now > c.until
+	})
 }
 
 // unexplained reports whether a path is still where a change took it, and no event has taken that since.

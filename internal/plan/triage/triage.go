@@ -154,6 +154,7 @@ func (p *Triage) Run(now route.Time) {
 		p.ran = now
 		for _, v := range p.scene.Vantages() {
 			p.at(v).loose = slices.DeleteFunc(p.at(v).loose, spent)
+			p.reviseFates(now, v)
 		}
 		p.sightCrowds(now)
 		p.sightCuts(now)

@@ -15,8 +15,9 @@ import (
 
 // Decisions are what a planner has concluded. They are applied in the order of the fields.
 type Decisions struct {
-	Fates []Fate     `cbor:"1,keyasint,omitempty"`
-	Late  []LateMove `cbor:"20,keyasint,omitempty"`
+	Fates   []Fate     `cbor:"1,keyasint,omitempty"`
+	Late    []LateMove `cbor:"20,keyasint,omitempty"`
+	Revised []Revision `cbor:"90,keyasint,omitempty"`
 	// Varying lists hops found to be a per-packet balancer's alternatives. They count as such for VariesFor.
 	Varying []route.Addr `cbor:"2,keyasint,omitempty"`
 	// VaryingAt lists those with local addresses, which are other routers at other vantage points.
@@ -35,7 +36,7 @@ type Decisions struct {
 
 // Empty reports whether there is nothing to commit.
 func (d Decisions) Empty() bool {
-	return len(d.Fates)+len(d.Late)+len(d.Varying)+len(d.VaryingAt)+len(d.Unvarying)+len(d.Ways)+len(d.Shown)+len(d.Events)+len(d.Presume)+len(d.Refreeze) == 0
+	return len(d.Fates)+len(d.Late)+len(d.Revised)+len(d.Varying)+len(d.VaryingAt)+len(d.Unvarying)+len(d.Ways)+len(d.Shown)+len(d.Events)+len(d.Presume)+len(d.Refreeze) == 0
 }
 
 // EventUpdate changes one event's ledger. It is ignored if that round is closed, or a later one has begun.
@@ -108,6 +109,9 @@ func (a *applier) decide(d *Decisions) {
 	a.noteStrays(claims)
 	for _, m := range d.Late {
 		a.noteLateMove(m)
+	}
+	for _, r := range d.Revised {
+		a.revise(r)
 	}
 	for _, hop := range d.Varying {
 		a.noteVarying(SeenHop{Hop: hop})
