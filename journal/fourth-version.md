@@ -30,3 +30,4 @@ The gates of [version 3](third-version.md) in `Apply` stay, since a log of that 
 | The alerts to announce again after a restore | `State.Restore` | Not gated, since a restored cluster looks before its version rises. 0.5.0 drops the field, and they are then announced once more or not at all |
 | That an outage has outlived its event | `Tally.Outlived` | The hold counts from the event's end |
 | A closed round reads [the history as it was](history-as-it-was.md) | `Seal` and `Closings` in a checkpoint, and the bit `isAfterthought` on a row | Imports and repeats change it |
+| An [unsampled change](bugs/unsampled-called-not-spreading.md) is given to its event | `Decisions.Revised` | It stays `not_spreading` |
