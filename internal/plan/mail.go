@@ -76,7 +76,7 @@ func (p *Planner) Report(now route.Time) *pool.Report {
 			r.Unanswerable = append(r.Unanswerable, e.ID)
 		}
 		if e.Untold() || !m.tallied[e.ID] {
-			r.Tallies, m.tallied[e.ID] = append(r.Tallies, e.tally(now)), true
+			r.Tallies, m.tallied[e.ID] = append(r.Tallies, e.tally()), true
 		}
 	}
 	r.Origins, r.Third = p.term.Atlas.Origins(), p.term.State.Follows(roster.ThirdVersion)
