@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -99,6 +100,8 @@ type Watch struct {
 	// File is where the server notes that it was replaced.
 	File string
 
+	listened atomic.Pointer[time.Duration]
+
 	mu sync.Mutex
 	// looked says that the old servers have been called once, or that there are none.
 	looked bool
@@ -149,8 +152,12 @@ func (w *Watch) Looked() bool {
 	return w.looked
 }
 
-// Listened reports whether the server has run for long enough to have been told, if its cluster is replaced.
-func (w *Watch) Listened() bool { return w.Now() >= listenFor }
+// Listened reports whether the server has served for long enough to have been told, if its cluster is replaced.
+// That counts from Run, since opening a large disk takes seconds in which no call is answered.
+func (w *Watch) Listened() bool {
+	at := w.listened.Load()
+	return at != nil && w.Now() >= *at
+}
 
 func (w *Watch) yield(role Role, rival string, until time.Duration) {
 	was, _ := w.Role()
@@ -231,6 +238,7 @@ func (w *Watch) answerTwin(ctx context.Context, own View, call *Call) *Reply {
 
 // Run calls the old servers until ctx ends, or there is no more need.
 func (w *Watch) Run(ctx context.Context) {
+	w.listened.Store(new(w.Now() + listenFor))
 	for ctx.Err() == nil {
 		own, next := w.View(), time.After(poll)
 		if own.Cluster != 0 {

@@ -226,3 +226,15 @@ func TestARestoreIsACopyBesideAnyClusterWithItsKeyAtTheOldAddress(t *testing.T) 
 		}
 	})
 }
+
+func TestTheTimeToOpenADiskDoesNotCountAsListening(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := (&world{servers: map[string]*Watch{}}).add(old("a", true, "a"))
+		time.Sleep(time.Minute)
+		s.Run(t.Context())
+		early := s.Listened()
+		if time.Sleep(listenFor); early || !s.Listened() {
+			t.Errorf("it has listened at once: %v, and later: %v", early, s.Listened())
+		}
+	})
+}
