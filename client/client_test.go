@@ -26,7 +26,8 @@ import (
 type fake struct {
 	api.UnimplementedChangewatchHandler
 	name       string
-	release    string // an earlier one that it is like
+	release    string        // an earlier one that it is like
+	trickle    time.Duration // between the bytes of an answer
 	delay      time.Duration
 	refuse     bool
 	unready    bool
@@ -134,6 +135,9 @@ func cluster(t *testing.T, fakes ...*fake) *client.Client {
 				return
 			}
 			w.Header().Set(link.HoldersHeader, f.holders)
+			if f.trickle > 0 {
+				w = trickling{w, f.trickle}
+			}
 			mux.ServeHTTP(w, r)
 		})}
 		go func() { _ = server.Serve(f) }()

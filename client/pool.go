@@ -108,6 +108,9 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 	start, order := time.Now(), p.order(req.Context())
 	ctx, cancel := context.WithTimeout(req.Context(), MaxAge)
 	defer cancel()
+	// An answer that is arriving is not asked for again: if the slow link is the caller's, the copies would have to share it.
+	var arrived atomic.Pointer[time.Time]
+	ctx = link.OnProgress(ctx, func() { arrived.Store(new(time.Now())) })
 	done := make(chan attempt, len(p.servers))
 	var refusal attempt
 	var waiting []int
@@ -131,6 +134,10 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 	for len(waiting) > 0 {
 		select {
 		case <-impatient.C:
+			if at := arrived.Load(); at != nil && time.Since(*at) < slowPatience {
+				impatient.Reset(slowPatience)
+				continue
+			}
 			if len(asked) == len(order) || p.stranded(waiting, order[len(asked)]) || p.hedges.spend() {
 				askNext()
 				continue
@@ -143,6 +150,9 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 		case a := <-done:
 			// The clock is read again because this process may itself have been paused.
 			if time.Since(start) >= MaxAge {
+				if len(asked) < len(order) { // the slow link may have been that server's
+					p.standings[a.server].shun(0)
+				}
 				return attempt{err: connect.NewError(connect.CodeUnavailable, fmt.Errorf("no server answered within %v", MaxAge))}
 			}
 			if a.settles() {
@@ -159,7 +169,7 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 				return a
 			}
 			waiting = slices.DeleteFunc(waiting, func(server int) bool { return server == a.server })
-			if refusal.res == nil { // a server's own refusal says more than a broken connection
+			if arrived.Store(nil); refusal.res == nil { // a server's own refusal says more than a broken connection
 				refusal = a
 			}
 			askNext()

@@ -21,7 +21,7 @@ For one shard, the other servers are [witnesses](lost-shards.md), up to their la
 
 So `status` says what was seen: once every server that answers has started since the latest entry from before any of their starts, it gives that entry's time. Whoever has put disks back can tell what is missing.
 It is no problem in the list, since an ordinary power cut would raise it too. We first took the time only from each group's first leader. After a rolling restart, an idle shard would then have dated the whole cluster weeks back.
-`TestStatusSaysHowOldTheDataWasWhenEveryServerWentBack` replaces a test that wanted the cluster to refuse, which its twin forbids.
+`TestStatusSaysHowOldTheDataWasWhenEveryServerWentBack` holds that. Writes are lost all the same, so `all-go-back-unnoticed` stays a known issue, with a test that wants the cluster to refuse.
 
 ## A second crash while one of three is down
 

@@ -73,8 +73,21 @@ func (t transports) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.URL.Path == string(Sync) {
 		return t.syncs.RoundTrip(req)
 	}
+	if req.Body != nil && (req.ContentLength <= 0 || req.ContentLength > frameSize) && req.Body != http.NoBody {
+		req = req.WithContext(req.Context()) // a copy, which may be changed
+		req.Body = framed{req.Body}
+	}
 	return t.calls.RoundTrip(req)
 }
+
+// frameSize takes a quarter of a second on the slowest link that is served. A server acknowledges only whole frames, so a longer one
+// would pass for silence, and the ping that follows would wait behind the upload until the connection is given up.
+const frameSize = 16 << 10
+
+// framed makes frames of that size, since the transport makes one of each read.
+type framed struct{ io.ReadCloser }
+
+func (f framed) Read(b []byte) (int, error) { return f.ReadCloser.Read(b[:min(len(b), frameSize)]) }
 
 func (t transports) CloseIdleConnections() {
 	t.calls.CloseIdleConnections()
@@ -103,8 +116,8 @@ func (n *Net) Do(req *http.Request) (*http.Response, error) {
 
 type progressKey struct{}
 
-// onProgress has heard called whenever more of the reply to a call has come.
-func onProgress(ctx context.Context, heard func()) context.Context {
+// OnProgress has heard called whenever more of the reply to a call has come.
+func OnProgress(ctx context.Context, heard func()) context.Context {
 	return context.WithValue(ctx, progressKey{}, heard)
 }
 

@@ -120,7 +120,7 @@ func (p *Prober) call(ctx context.Context, req *probe.SyncRequest, heard func())
 		}
 		p.hangUp()
 	}
-	return Sync.Call(onProgress(ctx, heard), p.net, p.server, req)
+	return Sync.Call(OnProgress(ctx, heard), p.net, p.server, req)
 }
 
 func (p *Prober) hangUp() {

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/auth"
 	"changewatch.dev/changewatch/internal/store/durable"
 )
 
@@ -109,6 +110,8 @@ type Watch struct {
 	rival  string
 	// until is when being Replaced lapses.
 	until time.Duration
+	// foreign says that an old address has answered with another key, and that no prober has come. It is then most likely a drill.
+	foreign bool
 	// outnumbered says that a rival had as many probers.
 	outnumbered bool
 	// members has the old servers that the backup did not name, and came is the last count of Came. Only Run uses them.
@@ -286,13 +289,15 @@ func (w *Watch) callAll(ctx context.Context, own View) (answered bool, kept int,
 	w.mu.Unlock()
 	w.members = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.members, own.SourceMembers))))
 	replies := make([]*Reply, len(w.members))
+	failures := make([]error, len(w.members))
 	var calls sync.WaitGroup
 	for i, address := range w.members {
 		if !slices.Contains(own.Up, address) {
-			calls.Go(func() { replies[i], _ = w.Call(ctx, address, call) }) // most are gone
+			calls.Go(func() { replies[i], failures[i] = w.Call(ctx, address, call) }) // most are gone
 		}
 	}
 	calls.Wait()
+	w.noteForeign(own, errors.Join(failures...))
 	for i, r := range replies {
 		if r == nil || r.Members == nil {
 			continue
@@ -308,11 +313,28 @@ func (w *Watch) callAll(ctx context.Context, own View) (answered bool, kept int,
 	return answered, kept, rival
 }
 
-// WhileSole runs work whenever the cluster is Sole, and ends its context when it no longer is. It returns once ctx has ended.
+func (w *Watch) noteForeign(own View, failures error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	was := w.foreign
+	if w.foreign = !own.InUse && (was || errors.Is(failures, auth.ErrForeign)); w.foreign && !was {
+		w.Log.Warn("a cluster with another key runs where this one's backup was made, so this one sends no alerts until a prober has come")
+	}
+}
+
+// mayAlert reports whether the cluster is known to be Sole, and no drill.
+func (w *Watch) mayAlert() bool {
+	role, _ := w.Role()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return role == Sole && w.looked && !w.foreign && w.Listened()
+}
+
+// WhileSole runs work whenever the cluster is Sole, and no drill, and ends its context when it no longer is. It returns once ctx has ended.
 func (w *Watch) WhileSole(ctx context.Context, work func(context.Context)) {
 	await := func(ctx context.Context, sole bool) bool {
 		for ; ctx.Err() == nil; time.Sleep(poll) {
-			if role, _ := w.Role(); w.Looked() && w.Listened() && (role == Sole) == sole {
+			if w.mayAlert() == sole {
 				return true
 			}
 		}

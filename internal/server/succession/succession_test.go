@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/auth"
 )
 
 // world has servers that reach each other by name, unless it is cut.
@@ -236,5 +237,27 @@ func TestTheTimeToOpenADiskDoesNotCountAsListening(t *testing.T) {
 		if time.Sleep(listenFor); early || !s.Listened() {
 			t.Errorf("it has listened at once: %v, and later: %v", early, s.Listened())
 		}
+	})
+}
+
+func TestADrillWithAnotherKeyDoesNoWorkUntilAProberComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var inUse, working atomic.Bool
+		s := (&world{servers: map[string]*Watch{}}).add(func() View { return restored(inUse.Load(), 0)() })
+		s.Call = func(context.Context, string, *Call) (*Reply, error) { return nil, auth.ErrForeign }
+		ctx, stop := context.WithCancel(t.Context())
+		go s.Run(ctx)
+		go s.WhileSole(ctx, func(ctx context.Context) {
+			working.Store(true)
+			<-ctx.Done()
+		})
+		time.Sleep(time.Hour)
+		early := working.Load()
+		inUse.Store(true)
+		if time.Sleep(2 * callEvery); early || !working.Load() {
+			t.Errorf("it worked before a prober came: %v, and after: %v", early, working.Load())
+		}
+		stop()
+		time.Sleep(time.Second)
 	})
 }
