@@ -72,12 +72,14 @@ func TestAnUploadOverTLSOutlastsASlowLink(t *testing.T) {
 		defer web.Close()
 		running.Go(func() { _ = web.ServeTLS(listener, "", "") })
 		n := link.New(key.PeerTLS(), func(context.Context, string, string) (net.Conn, error) { return caller, nil })
-		res, err := n.Post(n.URL("server:1", "/"), "text/plain", bytes.NewReader(make([]byte, 2<<20)))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if res.Body.Close(); res.ProtoMajor != 2 {
-			t.Errorf("it spoke %s", res.Proto)
+		for _, size := range []int{1, 2 << 20} { // the first learns how long the server lets frames be
+			res, err := n.Post(n.URL("server:1", "/"), "text/plain", bytes.NewReader(make([]byte, size)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if res.Body.Close(); res.ProtoMajor != 2 {
+				t.Errorf("it spoke %s", res.Proto)
+			}
 		}
 	})
 }
