@@ -3,6 +3,7 @@ package igp
 import (
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/shard"
@@ -31,7 +32,7 @@ func Account(s *shard.State, events []*event.Event, pause func()) (updates []sha
 			if listed {
 				u.Missing = l.Missing
 			} else {
-				list(&u, s, e.Loss, pause)
+				list(&u, s, crossingsOf(e.Loss, number), pause)
 			}
 			updates = append(updates, u)
 		}
@@ -40,10 +41,10 @@ func Account(s *shard.State, events []*event.Event, pause func()) (updates []sha
 }
 
 // list reports the paths that had no other equal-cost way. A path is one flow, so nothing can say which of the others moved.
-func list(u *shard.EventUpdate, s *shard.State, loss *event.Loss, pause func()) {
+func list(u *shard.EventUpdate, s *shard.State, crossings route.Crossings, pause func()) {
 	var expected float64
 	for _, vp := range s.VPs() {
-		sure, perhaps, shares := vp.Routes.Taking(loss.Crossings)
+		sure, perhaps, shares := vp.Routes.Taking(crossings)
 		for to, paths := range [...]*roaring.Bitmap{ledger.InferredChanged: sure, ledger.Superseded: perhaps} {
 			if paths != nil && !paths.IsEmpty() {
 				u.Moves = append(u.Moves, shard.Move{VP: vp.Name, To: ledger.State(to), Paths: paths})

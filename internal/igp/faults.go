@@ -29,20 +29,47 @@ type Loss struct {
 	After, At route.Time
 	Cause     event.Cause
 	spot      Spot
-	// before and after are the topology with the links and without.
-	before, after *Map
+	// due is when it can be judged.
+	due route.Time
+	// before is the present topology with its links, and all that have left since.
+	before *Map
+}
+
+// cut is the links that left together, by their faults.
+type cut struct {
+	losses []*Loss
+	spot   Spot
+	// last is when the last of them left.
+	last route.Time
+}
+
+// cuts returns, oldest first, those that have a link which left since a time.
+func (m *Map) cuts(since route.Time) (cuts []cut) {
+	for first, end := 0, 0; first < len(m.Gone); first = end {
+		for end < len(m.Gone) && m.Gone[end].At.Sub(m.Gone[first].At) < together {
+			end++
+		}
+		if m.Gone[end-1].At < since {
+			continue
+		}
+		c, wait := cut{m.group(first, end), Spot{}, m.Gone[end-1].At}, together
+		if slices.ContainsFunc(m.Gone[first:end], func(d Departure) bool { return d.Doubted }) {
+			wait = doubtedFor
+		}
+		for _, l := range c.losses {
+			l.due = l.At.Add(wait)
+			maps.Copy(c.spot, l.spot)
+		}
+		cuts = append(cuts, c)
+	}
+	return cuts
 }
 
 // Losses returns those that are news, and can be judged.
 func (m *Map) Losses(now route.Time) (losses []*Loss) {
-	for first, end := 0, 0; first < len(m.Gone); first = end {
-		at := m.Gone[first].At
-		for end < len(m.Gone) && m.Gone[end].At.Sub(at) < together {
-			end++
-		}
-		doubted := slices.ContainsFunc(m.Gone[first:end], func(d Departure) bool { return d.Doubted })
-		if age := now.Sub(at); age >= together && (!doubted || age >= doubtedFor) && age < newsFor {
-			losses = append(losses, m.group(first, end)...)
+	for _, c := range m.cuts(now.Add(-newsFor)) {
+		if now >= c.losses[0].due {
+			losses = append(losses, c.losses...)
 		}
 	}
 	return losses
@@ -80,7 +107,7 @@ func (m *Map) group(first, end int) (losses []*Loss) {
 		cause.Sure = true
 		at := slices.IndexFunc(losses, func(l *Loss) bool { return l.Cause.Equal(cause) })
 		if at < 0 {
-			at, losses = len(losses), append(losses, &Loss{After: m.Gone[first].After, At: before.since, Cause: cause, spot: Spot{}, before: before, after: m})
+			at, losses = len(losses), append(losses, &Loss{After: m.Gone[first].After, At: before.since, Cause: cause, spot: Spot{}, before: before})
 		}
 		l := losses[at]
 		l.Links, l.spot[i], l.spot[i+1] = append(l.Links, m.link(i).name()), true, true
@@ -102,22 +129,15 @@ func (m *Map) linkCause(i int) event.Cause {
 	return event.Cause{Kind: event.LinkCause, Ends: ends, Hidden: true}
 }
 
-// Weigh returns the steps whose paths a loss has moved with no change that a trace could show. The others are for probes to find.
-// It also returns the hops at which those should look, with the most paths first.
-func (l *Loss) Weigh(steps Steps) (unseen route.Crossings, looks []route.Addr) {
+// Looks returns the hops at which probes may see a loss, with the most paths first.
+func (l *Loss) Looks(steps Steps) []route.Addr {
 	paths := map[route.Addr]int{}
 	for _, s := range l.before.inOrder(steps) {
-		share := l.before.share(s, l.spot)
-		if share > 0 || slices.ContainsFunc(l.before.arriving[s.To], func(i int) bool { return l.spot[i] }) {
+		if l.before.share(s, l.spot) > 0 || slices.ContainsFunc(l.before.arriving[s.To], func(i int) bool { return l.spot[i] }) {
 			paths[s.To] += steps[s]
 		}
-		if share > 0 && l.before.way(s).concealed && l.after.Fit(s) == Hidden {
-			unseen = append(unseen, route.Crossing{Step: s, Share: share})
-		}
 	}
-	slices.SortStableFunc(unseen, func(a, b route.Crossing) int { return steps[b.Step] - steps[a.Step] })
-	looks = slices.SortedFunc(maps.Keys(paths), func(a, b route.Addr) int { return cmp.Or(paths[b]-paths[a], a.Compare(b)) })
-	return unseen[:min(len(unseen), mostCrossings)].Sorted(), looks
+	return slices.SortedFunc(maps.Keys(paths), func(a, b route.Addr) int { return cmp.Or(paths[b]-paths[a], a.Compare(b)) })
 }
 
 // Explains reports whether an event that probes found began with the loss, and left a tunnel all of whose ways crossed it.

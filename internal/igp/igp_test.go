@@ -177,16 +177,18 @@ func TestALANOfTooManyRoutersIsRefused(t *testing.T) {
 	same(t, "the error", err, ErrTooLarge.Error())
 }
 
-// court follows a topology as the catalog's leader does. It remembers nothing but what that stores.
+// court follows a topology as the catalog's leader does.
 type court struct {
 	Record
 	book  *event.Book
 	steps Steps
 	now   route.Time
+	// detours may be dropped at any time at which nothing is amiss but what events tell.
+	detours Detours
 }
 
 func newCourt(links string, steps Steps) *court {
-	return &court{Record{Topology: topology(links)}, event.NewBook(0, 0, nil), steps, start}
+	return &court{Record{Topology: topology(links)}, event.NewBook(0, 0, nil), steps, start, Detours{}}
 }
 
 func (c *court) becomes(t Topology) {
@@ -195,13 +197,14 @@ func (c *court) becomes(t Topology) {
 
 // after lets time pass, and returns the events.
 func (c *court) after(d time.Duration) (events []string) {
-	for end := c.now.Add(d); c.now < end; c.now = c.now.Add(time.Second) {
-		docket, id := &Docket{Map: NewMap(c.Record, ports.Inventory{})}, c.book.LastID()
-		for _, loss := range docket.Map.Losses(c.now) {
-			if unseen, _ := loss.Weigh(c.steps); len(unseen) > 0 {
-				docket.Openings = append(docket.Openings, loss.Opening(unseen, c.steps))
-			}
+	m := NewMap(c.Record, ports.Inventory{})
+	for end, look := c.now.Add(d), c.now; c.now < end; c.now = c.now.Add(time.Second) {
+		if c.now >= look {
+			c.detours.Look(m, c.now, c.steps, true, c.book.Pick(func(e *event.Event) bool { return e.Status.Live() }))
+			look = c.now.Add(10 * time.Second)
 		}
+		id := c.book.LastID()
+		docket := c.detours.Docket(m, c.now, c.steps)
 		c.book.Put(docket.Decide(c.now, c.book.All(), func() event.ID { id++; return id })...)
 	}
 	for _, e := range c.book.All() {
@@ -289,7 +292,7 @@ func TestALossThatTracesShowIsLeftToProbesAndExplainsTheirEvent(t *testing.T) {
 	c.becomes(topology(rest))
 	same(t, "events", c.after(time.Minute), "[]")
 	loss := NewMap(c.Record, ports.Inventory{}).Losses(c.now)[0]
-	_, looks := loss.Weigh(steps)
+	looks := loss.Looks(steps)
 	same(t, "where probes look", looks, fmt.Sprint([]route.Addr{port("zp")}))
 	by := func(hop string) route.Route { return route.Route{Hops: []route.Addr{port("a"), port(hop)}} }
 	e := &event.Event{Began: start.Add(-time.Second), Example: event.Sighting{Old: by("zp"), New: by("zq")}}

@@ -103,3 +103,41 @@ func TestALossThatProbesSeeIsOneEventAtTheHiddenLink(t *testing.T) {
 	must(c.Client.SetTopology(t.Context(), hiddenCore(true, "in-p")))
 	awaitEvents(t, c, "open in p: 200+0, igp false, behind 0")
 }
+
+func TestAHiddenLinksRepairIsNoAllClearWhileAnotherKeepsItsPathsAway(t *testing.T) {
+	c, ctx := servertest.Start(t, 1, server.Config{}), t.Context()
+	c.Probe("ams", "fra")
+	must(c.Client.SetTopology(ctx, hiddenCore(false)))
+	must(c.Client.SetTopology(ctx, hiddenCore(false, "in-p")))
+	const paths = ": 200+0, igp true, behind 0"
+	awaitEvents(t, c, "open in p"+paths)
+	must(c.Client.SetTopology(ctx, hiddenCore(false, "in-p", "p-west")))
+	must(c.Client.SetTopology(ctx, hiddenCore(false, "p-west")))
+	notBack := func() int {
+		return len(must(c.Client.ListUnreturned(ctx, &api.ListUnreturnedRequest{EventId: 1})).GetPaths())
+	}
+	if awaitEvents(t, c, "undone in p"+paths, "open p west"+paths); notBack() != 200 {
+		t.Errorf("%d paths are not back while the second link is down", notBack())
+	}
+	must(c.Client.SetTopology(ctx, hiddenCore(false)))
+	if awaitEvents(t, c, "undone in p"+paths, "undone p west"+paths); notBack() != 0 {
+		t.Errorf("%d paths are not back once both are mended", notBack())
+	}
+}
+
+func TestAHiddenLinksEventIsNotBlamedForAnOutageThatTracesShow(t *testing.T) {
+	c, ctx := servertest.Start(t, 1, server.Config{}), t.Context()
+	network := c.Probe("ams", "fra")
+	must(c.Client.SetTopology(ctx, hiddenCore(false)))
+	must(c.Client.SetTopology(ctx, hiddenCore(false, "in-p")))
+	awaitEvents(t, c, "open in p: 200+0, igp true, behind 0")
+	network.WestDark.Store(true)
+	unreachable := func(id uint64) uint64 {
+		res, _ := c.Client.DescribeEvent(ctx, &api.DescribeEventRequest{Id: id})
+		return uint64(res.GetAll().GetUnreachable())
+	}
+	servertest.Await(t, "the outage's own event", func() bool { return unreachable(2) == 200 })
+	if n := unreachable(1); n != 0 {
+		t.Errorf("the link's event has %d paths unreachable", n)
+	}
+}

@@ -6,7 +6,7 @@
 
 **Cause.** Those paths are chosen by their steps, and each server kept its count of the steps for 3 s. The new route took a step that none had before.
 
-**Fix.** A question about a hidden router counts the steps afresh. The loops that watch the topology still share a count.
+**Fix.** No count of the steps is shared any more. At first only lists and counts of paths asked afresh, which left `impact` behind. The loop that watches the topology keeps its own for 10 s.
 
 **What it costs.** Each such question, and each of its pages, asks every shard once more. That has not been timed at full size.
 

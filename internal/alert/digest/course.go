@@ -145,6 +145,8 @@ func (m *move) witness(t route.Trail) {
 		switch reach := route.ReachOf(m.usual, stay.Route); {
 		case reach == route.Untold || len(m.usual.Hops) == 0 || m.asBefore(stay.Route):
 			continue
+		case reach == route.Short && m.inTunnel(): // the IGP has a way round, so this is another fault, with an event of its own
+			continue
 		case reach == route.Short:
 			now, m.lostHop = dark, cmp.Or(m.lostHop, firstLost(m.usual, stay.Route))
 			m.cut, m.firstCut = &stay.Route, cmp.Or(m.firstCut, &stay.Route)

@@ -26,10 +26,9 @@ const inventoryKey, inventoryFormat = "inventory", 1
 // Book keeps the inventory and the networks. It is safe for concurrent use.
 type Book struct {
 	*host.Client
-	inventory  host.Decoded[Table]
-	networks   host.Decoded[networks]
-	stepCounts stepCounts
-	drawn      drawn
+	inventory host.Decoded[Table]
+	networks  host.Decoded[networks]
+	drawn     drawn
 }
 
 type Table struct {

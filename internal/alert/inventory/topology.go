@@ -115,9 +115,9 @@ func (d *Book) PeekIGP() IGP {
 	return g
 }
 
-// Steps returns, for reading only, how many paths take each step that ends at one of a map's routers.
+// Steps returns how many paths take each step that ends at one of a map's routers. A count that was kept would lack acknowledged routes.
 func (d *Book) Steps(ctx context.Context, m *igp.Map) (igp.Steps, error) {
-	return d.steps(ctx, m, m.Hops())
+	return d.Host.CountSteps(ctx, m.Hops())
 }
 
 // HiddenAt returns the steps that cross some hops unseen, by the topology.
@@ -130,7 +130,7 @@ func (d *Book) HiddenAt(ctx context.Context, hops []route.Addr) (route.Crossings
 	if m == nil {
 		return nil, err
 	}
-	steps, err := d.Host.CountSteps(ctx, m.Hops()) // afresh, since a route that was just stored may take a new one
+	steps, err := d.Steps(ctx, m)
 	return m.Crossings(steps, m.At(hops)), err
 }
 

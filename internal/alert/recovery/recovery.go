@@ -104,7 +104,7 @@ func Among(ctx context.Context, d *host.Client, e *api.Event, paths []*api.Path)
 
 func judge(ctx context.Context, d *host.Client, e *api.Event, paths []*api.Path, call func(map[*api.Path]Whereabouts) (jury, error)) (map[*api.Path]Whereabouts, error) {
 	if e.GetFromIgp() {
-		return inTunnel(e, paths), nil
+		return inTunnel(ctx, d, e, paths)
 	}
 	found, err := byOwnTraces(ctx, d, e, paths)
 	if err != nil {
@@ -118,16 +118,6 @@ func judge(ctx context.Context, d *host.Client, e *api.Event, paths []*api.Path,
 		}
 	}
 	return found, err
-}
-
-// inTunnel judges the paths of a round that the IGP's topology gave. They show their old hops on either way, so only the topology can tell.
-func inTunnel(e *api.Event, paths []*api.Path) map[*api.Path]Whereabouts {
-	where := map[api.EventStatus]Whereabouts{api.EventStatus_EVENT_STATUS_OPEN: Away, api.EventStatus_EVENT_STATUS_UNDONE: Presumed}[e.GetStatus()]
-	found := make(map[*api.Path]Whereabouts, len(paths))
-	for _, p := range paths {
-		found[p] = where
-	}
-	return found
 }
 
 // byOwnTraces judges each path alone.

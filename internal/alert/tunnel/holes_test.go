@@ -27,6 +27,7 @@ type core struct {
 	// current is how many of them have current routes.
 	current int
 	docket  *igp.Docket
+	silent  []int
 }
 
 // cluster is what the product sees of a core.
@@ -89,6 +90,9 @@ func (c cluster) ListPaths(context.Context, *api.ListPathsRequest) (*api.ListPat
 }
 
 func (c cluster) CountSteps(context.Context, []route.Addr) (map[route.Step]int, error) {
+	if len(c.of.silent) > 0 {
+		return nil, context.DeadlineExceeded
+	}
 	counts := map[route.Step]int{}
 	for _, p := range c.of.paths {
 		for _, step := range host.HopsOf(p.GetOldRoute()).Steps() {

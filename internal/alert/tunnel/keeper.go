@@ -1,8 +1,10 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/alert/inventory"
@@ -27,19 +29,22 @@ const (
 // Keeper sets aside a topology that routes speak against, and makes events of the links that leave one.
 type Keeper struct {
 	*inventory.Book
-	// checked is the map that was last held against the routes, at checkedAt. They have disagreed since disagreeing, unless that is zero.
-	checked                *igp.Map
-	checkedAt, disagreeing route.Time
+	// looked is the map that was last held against the routes, at lookedAt, and steps are theirs. They have disagreed since disagreeing, unless that is zero.
+	looked                *igp.Map
+	steps                 igp.Steps
+	lookedAt, disagreeing route.Time
 	// The topology that was given at given has been found stale since staleSince, unless that is zero.
 	given, staleSince route.Time
-	// weighed has the events of the losses that are news. It is nil for one that has moved no path unseen.
-	weighed map[string]*event.Event
+	// detours is nil while the topology is set aside.
+	detours *igp.Detours
+	// hinted has the losses that are news, and at which probes have been sent.
+	hinted map[string]bool
 }
 
 // Step does both.
 func (k *Keeper) Step(ctx context.Context) error {
 	if g := k.PeekIGP(); g.Map == nil {
-		k.checked, k.disagreeing = nil, 0
+		k.looked, k.disagreeing, k.detours = nil, 0, nil
 		if !k.leftBehind() {
 			return nil
 		}
@@ -48,29 +53,52 @@ func (k *Keeper) Step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	docket := &igp.Docket{Map: g.Map}
-	if k.abandoned(g) {
-		docket.Map = nil // it cannot say when a link is back
+	if k.abandoned(g) || g.Map == nil {
+		k.Host.Submit(&igp.Docket{}) // it cannot say when a link is back
+		k.detours = nil
+		return k.look(ctx, &g)
+	} else if err := k.look(ctx, &g); err != nil {
+		return err
+	} else if g.InForce() == nil {
+		k.Host.Submit(&igp.Docket{Map: g.Map})
+		return nil
 	}
-	defer k.Host.Submit(docket) // events close even while some shard cannot be asked
-	if err := k.check(ctx, &g); err != nil || g.InForce() == nil {
+	docket := k.detours.Docket(g.Map, g.Now, k.steps)
+	docket.Mixed = k.Host.Mixed()
+	k.Host.Submit(docket)
+	return k.hint(ctx, g)
+}
+
+// look holds the topology against the routes, if it has changed or that is due. It goes on without the shards that are silent.
+func (k *Keeper) look(ctx context.Context, g *inventory.IGP) (err error) {
+	if g.Map == nil {
+		return k.check(ctx, g, nil)
+	} else if g.Map == k.looked && g.Now.Sub(k.lookedAt) < checkEvery && (k.detours != nil || g.InForce() == nil) {
+		return nil
+	}
+	var steps igp.Steps
+	silent := k.Host.Silent(ctx)
+	if len(silent) > 0 { // a part of the routes cannot speak against it
+		steps, err = k.Host.Without(silent).CountSteps(ctx, g.Map.Hops())
+	} else if steps, err = k.Steps(ctx, g.Map); err == nil {
+		err = k.check(ctx, g, steps)
+	}
+	if err != nil {
 		return err
 	}
-	weighed := map[string]*event.Event{}
-	for _, loss := range g.Map.Losses(g.Now) {
-		key := fmt.Sprint(loss.At, loss.Links)
-		e, known := k.weighed[key]
-		if !known {
-			if e, err = k.weigh(ctx, g.Map, loss); err != nil {
-				return err
-			}
-		}
-		if weighed[key] = e; e != nil {
-			docket.Openings = append(docket.Openings, *e)
-		}
+	if k.looked, k.lookedAt, k.steps = g.Map, g.Now, steps; g.InForce() == nil {
+		k.detours = nil
+		return nil
 	}
-	k.weighed = weighed
+	var open []*event.Event
+	k.Peek(func(c *catalog.State) { open = openIn(c) })
+	k.detours = cmp.Or(k.detours, &igp.Detours{})
+	k.detours.Look(g.Map, g.Now, steps, len(silent) == 0, open)
 	return nil
+}
+
+func openIn(c *catalog.State) []*event.Event {
+	return c.Events().Pick(func(e *event.Event) bool { return e.Loss != nil && e.Status.Live() })
 }
 
 // abandoned reports whether a topology has been stale for awaitedFor. It counts from this keeper's first look, so that no stop of the servers ends an event.
@@ -86,37 +114,36 @@ func (k *Keeper) abandoned(g inventory.IGP) bool {
 // leftBehind reports whether a topology that was cleared has an open event or a disagreement.
 func (k *Keeper) leftBehind() (left bool) {
 	k.Peek(func(c *catalog.State) {
-		left = c.Setting(inventory.DisagreementKey) != nil || len(c.Events().Pick(func(e *event.Event) bool { return e.Loss != nil && e.Status.Live() })) > 0
+		left = c.Setting(inventory.DisagreementKey) != nil || len(openIn(c)) > 0
 	})
 	return left
 }
 
-// weigh has probes look where a loss may show, and returns the event of the paths on which it cannot.
-func (k *Keeper) weigh(ctx context.Context, m *igp.Map, loss *igp.Loss) (*event.Event, error) {
-	steps, err := k.Steps(ctx, m)
-	if err != nil {
-		return nil, err
-	}
-	unseen, looks := loss.Weigh(steps)
+// hint has probes look, once, where each new loss may show.
+func (k *Keeper) hint(ctx context.Context, g inventory.IGP) error {
+	hinted := map[string]bool{}
 	var hints []event.Hint
-	for _, hop := range looks[:min(len(looks), mostLooks)] {
-		hints = append(hints, event.Hint{Hops: []route.Addr{hop}, Speaker: speaker})
+	for _, loss := range g.Map.Losses(g.Now) {
+		key := fmt.Sprint(loss.At, loss.Links)
+		if hinted[key] = true; !k.hinted[key] {
+			looks := loss.Looks(k.steps)
+			for _, hop := range looks[:min(len(looks), mostLooks)] {
+				hints = append(hints, event.Hint{Hops: []route.Addr{hop}, Speaker: speaker})
+			}
+		}
 	}
-	if len(hints) > 0 {
-		_, err = k.Host.Commit(ctx, &catalog.Entry{Hints: hints})
+	for some := range slices.Chunk(hints, mostLooks) {
+		if _, err := k.Host.Commit(ctx, &catalog.Entry{Hints: some}); err != nil {
+			return err
+		}
 	}
-	if err != nil || len(unseen) == 0 {
-		return nil, err
-	}
-	return new(loss.Opening(unseen, steps)), nil
+	k.hinted = hinted
+	return nil
 }
 
 // check takes a topology back as soon as the routes agree with it.
-func (k *Keeper) check(ctx context.Context, g *inventory.IGP) error {
-	if g.Map != nil && g.Map == k.checked && g.Now.Sub(k.checkedAt) < checkEvery {
-		return nil
-	}
-	why, err := k.disagreement(ctx, g.Map)
+func (k *Keeper) check(ctx context.Context, g *inventory.IGP, steps igp.Steps) error {
+	why, err := k.disagreement(ctx, g.Map, steps)
 	if err != nil {
 		return err
 	}
@@ -132,19 +159,15 @@ func (k *Keeper) check(ctx context.Context, g *inventory.IGP) error {
 		_, err = k.Change(ctx, inventory.DisagreementKey, func(route.Time, []byte) ([]byte, error) { return []byte(why), nil })
 	}
 	if err == nil {
-		k.checked, k.checkedAt, g.Disagreement = g.Map, g.Now, why
+		g.Disagreement = why
 	}
 	return err
 }
 
 // disagreement goes by current routes alone, since most that an event has moved stay where they were last traced.
-func (k *Keeper) disagreement(ctx context.Context, m *igp.Map) (string, error) {
+func (k *Keeper) disagreement(ctx context.Context, m *igp.Map, steps igp.Steps) (string, error) {
 	if m == nil {
 		return "", nil
-	}
-	steps, err := k.Steps(ctx, m)
-	if err != nil {
-		return "", err
 	}
 	paths, contradicted := m.Survey(steps)
 	all := paths[igp.Direct] + paths[igp.Hidden] + paths[igp.Contradicted]

@@ -3,12 +3,14 @@ package tunnel
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"changewatch.dev/changewatch/api"
+	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/igp"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
@@ -16,6 +18,22 @@ import (
 )
 
 func (c cluster) Submit(d *igp.Docket) { c.of.docket = d }
+
+func (c cluster) Silent(context.Context) []int { return c.of.silent }
+
+func (c cluster) Without([]int) host.Host { return part{c} }
+
+// part is a cluster without its silent shards, which hold the paths that begin at pe2.
+type part struct{ cluster }
+
+func (p part) CountSteps(ctx context.Context, hops []route.Addr) (map[route.Step]int, error) {
+	silent := p.of.silent
+	p.of.silent = nil
+	steps, err := p.cluster.CountSteps(ctx, hops)
+	p.of.silent = silent
+	maps.DeleteFunc(steps, func(s route.Step, _ int) bool { return s.From == hop(5) })
+	return steps, err
+}
 
 func (c cluster) CountCurrent(_ context.Context, steps route.Crossings) (int, route.Step, error) {
 	return c.of.current, steps[0].Step, nil
@@ -129,5 +147,37 @@ func TestASecondSpeakerIsHeardOnceTheFirstIsSilent(t *testing.T) {
 		if res := c.after(nil, 0); fmt.Sprint(res.GetSource(), " ", len(res.GetGone())) != offer.want {
 			t.Errorf("after %v: %v", offer, res)
 		}
+	}
+}
+
+func TestASilentShardHoldsUpOnlyItsOwnPaths(t *testing.T) {
+	c := newCore(t)
+	c.cutOff(30, 1)
+	c.cutOff(20, 5)
+	links := append(c.topology(false).Links, igp.Link{A: igp.End{Router: "br", Addr: hop(18), Metric: 9}, B: igp.End{Router: "p", Metric: 9}})
+	offer := func(links []igp.Link) {
+		t, err := igp.New(c.topology(false).Routers, slices.Clone(links))
+		c.check(err)
+		_, err = (&Topologies{c.Book}).SetTopology(c.t.Context(), &api.SetTopologyRequest{Topology: wire.Topology(t)})
+		c.check(err)
+	}
+	k, book := &Keeper{Book: c.Book}, event.NewBook(0, 0, nil)
+	pathsAfter := func(d time.Duration) (paths []int) {
+		c.after(k, d)
+		book.Put(c.docket.Decide(c.Now, book.All(), func() event.ID { return book.LastID() + 1 })...)
+		for _, e := range book.All() {
+			paths = append(paths, e.Paths)
+		}
+		return paths
+	}
+	offer(links)
+	pathsAfter(time.Second)
+	c.silent = []int{1}
+	offer(links[1:])
+	if got := pathsAfter(20 * time.Minute); !slices.Equal(got, []int{30}) {
+		t.Errorf("while it is silent, events have %v paths", got)
+	}
+	if c.silent = nil; !slices.Equal(pathsAfter(time.Minute), []int{30, 20}) {
+		t.Errorf("once it answers, they have %v", pathsAfter(0))
 	}
 }

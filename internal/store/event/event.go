@@ -125,6 +125,14 @@ type Event struct {
 type Loss struct {
 	Links     []string        `cbor:"1,keyasint"`
 	Crossings route.Crossings `cbor:"2,keyasint,omitempty"`
+	// Revisions, oldest first, let a shard that has missed a round list its paths. They begin with the fourth cluster version.
+	Revisions []Revision `cbor:"3,keyasint,omitempty"`
+}
+
+// Revision has the steps whose shares in a round were not those of the next. A step that it lacked has none.
+type Revision struct {
+	Round int             `cbor:"1,keyasint"`
+	Was   route.Crossings `cbor:"2,keyasint"`
 }
 
 // Outcome says what a settled event has left as the new normal. The zero value says nothing.
