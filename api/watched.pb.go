@@ -28,7 +28,7 @@ const (
 	GapReason_GAP_REASON_UNSPECIFIED GapReason = 0
 	// The vantage point had yet to probe for the first time, or retention has passed this time.
 	GapReason_GAP_REASON_BEFORE_HISTORY GapReason = 1
-	// An earlier release was running, which kept no record of when it watched.
+	// An earlier release was running, which kept no record of when it watched. Or a salvage has lost that day's history.
 	GapReason_GAP_REASON_UNRECORDED GapReason = 2
 	GapReason_GAP_REASON_PAUSED     GapReason = 3
 	// The prober was not heard: it, its link or the servers were down, or a restore lost this time.

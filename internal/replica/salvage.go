@@ -30,7 +30,10 @@ type Copy interface {
 	// Replay brings a machine to the copy's state.
 	Replay(kv.Machine) error
 	// CanSpare names rows, with lo <= key < hi, without which the rest is still of use. Calls must be in the order of the keys.
-	CanSpare(lo, hi []byte, what string)
+	// It reports whether they are lost.
+	CanSpare(lo, hi []byte, what string) (lost bool)
+	// Add puts an entry at the end of its log.
+	Add(entry []byte)
 	// Check reads all the rest.
 	Check() error
 	// Behind reports whether the copy lacks entries that the cluster had acknowledged.
@@ -80,7 +83,7 @@ func (s *salvage) write(id GroupID, out io.Writer) error {
 	case best != nil:
 		s.savedShard = s.savedShard || id != Catalog
 		s.report(id, best, err)
-		return best.Backup(out, amends...)
+		return best.Backup(out, append(best.added, amends...)...)
 	case id != Catalog:
 		s.cfg.Log.Warn("the backup lacks a shard, with all its vantage points' routes and history; another survivor may have it", "group", id, "cause", cmp.Or(err, store.ErrNoCopy))
 		return store.BackupAfresh(out, id)
@@ -167,7 +170,10 @@ type candidate struct {
 	donors  []*candidate
 	patches []patch
 	behind  bool
+	added   [][]byte
 }
+
+func (c *candidate) Add(entry []byte) { c.added = append(c.added, entry) }
 
 func (c *candidate) Behind() bool { return c.behind }
 
@@ -185,9 +191,9 @@ func (c *candidate) mayBorrow(other *candidate) bool {
 	return other != c && !other.LogOnly && len(other.patches) == 0 && !c.Last.Before(other.Last) && !c.beganAfter(other)
 }
 
-func (c *candidate) CanSpare(lo, hi []byte, what string) {
+func (c *candidate) CanSpare(lo, hi []byte, what string) (lost bool) {
 	if c.Readable(lo, hi) {
-		return
+		return false
 	}
 	p, from := patch{what: what}, (*store.Remains)(nil)
 	if i := slices.IndexFunc(c.donors, func(donor *candidate) bool { return donor.Readable(lo, hi) }); i >= 0 {
@@ -195,6 +201,7 @@ func (c *candidate) CanSpare(lo, hi []byte, what string) {
 	}
 	c.Replace(lo, hi, from)
 	c.patches = append(c.patches, p)
+	return from == nil
 }
 
 // Check is a trial, since what is written cannot be taken back.

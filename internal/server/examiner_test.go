@@ -6,18 +6,21 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/edit"
 	"changewatch.dev/changewatch/internal/store/kv"
 	"changewatch.dev/changewatch/internal/store/shard"
+	"changewatch.dev/changewatch/internal/store/watched"
 )
 
 type soundCopy func(kv.Machine)
 
-func (c soundCopy) Replay(m kv.Machine) error    { c(m); return nil }
-func (soundCopy) CanSpare(_, _ []byte, _ string) {}
-func (soundCopy) Check() error                   { return nil }
-func (soundCopy) Behind() bool                   { return false }
+func (c soundCopy) Replay(m kv.Machine) error         { c(m); return nil }
+func (soundCopy) CanSpare(_, _ []byte, _ string) bool { return false }
+func (soundCopy) Add([]byte)                          {}
+func (soundCopy) Check() error                        { return nil }
+func (soundCopy) Behind() bool                        { return false }
 
 type oldCopy struct{ soundCopy }
 
@@ -58,5 +61,36 @@ func TestASalvageMarksTheShardsThatAreBehind(t *testing.T) {
 		if got := string(c.Setting(salvagedKey(replica.Shard(i)))); got != want {
 			t.Errorf("shard %d is marked %q, want %q", i, got, want)
 		}
+	}
+}
+
+// historyless has lost all its history.
+type historyless struct {
+	soundCopy
+	added *[][]byte
+}
+
+func (historyless) CanSpare(_, _ []byte, _ string) bool { return true }
+func (c historyless) Add(entry []byte)                  { *c.added = append(*c.added, entry) }
+
+func TestADayOfHistoryThatASalvageLacksIsNotCalledWatched(t *testing.T) {
+	const noon = route.Time(1_800_014_400_000)
+	dest, _ := route.ParseAddr("192.0.2.1")
+	var s *shard.State
+	var added [][]byte
+	watches := func(m kv.Machine) {
+		s = m.(*shard.State)
+		trace := route.Trace{Route: route.Route{Hops: []route.Addr{dest}, Stop: route.Reached}, At: noon, Mixed: true}
+		s.Do(&shard.Entry{Now: noon, Records: []route.Record{{VP: "ams", Dest: dest, Trace: trace}}}, shard.NewMemRows())
+		for at := noon; at <= noon+10_000; at += 1000 {
+			s.Do(&shard.Entry{Now: at, Heard: []shard.Heard{{VP: "ams", At: at, Doing: watched.Watching}}}, shard.NewMemRows())
+		}
+	}
+	err := (&examiner{log: slog.New(slog.DiscardHandler)}).Examine(replica.Shard(0), historyless{watches, &added})
+	for _, entry := range added {
+		_, err = s.Apply(entry, shard.NewMemRows())
+	}
+	if gaps := s.VP("ams").Stops.Gaps; err != nil || len(gaps) != 2 || gaps[1] != (watched.Gap{From: noon, To: noon + 10_000, Reason: watched.Unrecorded}) {
+		t.Errorf("the gaps are %v: %v", gaps, err)
 	}
 }

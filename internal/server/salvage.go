@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"changewatch.dev/changewatch/internal/replica"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
@@ -58,11 +59,18 @@ func (x *examiner) Examine(id replica.GroupID, from replica.Copy) error {
 	if err := from.Replay(s); err != nil {
 		return err
 	}
+	var lost []shard.LostDay
 	s.HistoryParts(func(lo, hi []byte, vp route.VP, stored time.Time) {
-		from.CanSpare(lo, hi, fmt.Sprintf("the history of %s that was stored on %s", vp, stored.Format(time.DateOnly)))
+		if from.CanSpare(lo, hi, fmt.Sprintf("the history of %s that was stored on %s", vp, stored.Format(time.DateOnly))) {
+			lost = append(lost, shard.LostDay{VP: vp, From: route.TimeOf(stored)})
+		}
 	})
 	if err := cmp.Or(from.Check(), s.CheckRows1()); err != nil {
 		return err
+	}
+	if len(lost) > 0 && s.Follows(roster.FourthVersion) {
+		entry, _ := codec.Marshal(&shard.Entry{Now: s.Now(), LostDays: lost}) // plain data always encodes
+		from.Add(entry)
 	}
 	x.shards = append(x.shards, examined{id: id, edited: s.Edited(), now: s.Now(), behind: from.Behind()})
 	for _, vp := range s.VPs() {

@@ -13,7 +13,7 @@ import (
 
 var gapReasons = map[api.GapReason]string{
 	api.GapReason_GAP_REASON_BEFORE_HISTORY: "before the history begins",
-	api.GapReason_GAP_REASON_UNRECORDED:     "not recorded by an earlier release",
+	api.GapReason_GAP_REASON_UNRECORDED:     "not recorded, or lost in a salvage",
 	api.GapReason_GAP_REASON_PAUSED:         "paused",
 	api.GapReason_GAP_REASON_OFFLINE:        "offline",
 	api.GapReason_GAP_REASON_BLIND:          "unable to measure",

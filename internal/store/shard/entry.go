@@ -33,6 +33,8 @@ type Entry struct {
 	LastRoutes []LastRoute `cbor:"47,keyasint,omitempty"`
 	// Recalled has spells from before cluster version 4.
 	Recalled *Recalled `cbor:"90,keyasint,omitempty"`
+	// LostDays are those whose history a salvage lacks. They begin at cluster version 4.
+	LostDays []LostDay `cbor:"95,keyasint,omitempty"`
 	// FirstCommon adds the common list as it was before the edits that the shard lacks, if it knows none, or another catalog's.
 	FirstCommon *Tracking `cbor:"73,keyasint,omitzero"`
 	// Newcomers get the common list, before their results are judged by what they track.
@@ -182,6 +184,7 @@ func (s *State) do(e *Entry, rows kv.Writer) Outcome {
 	}
 	a := applier{State: s, write: rows, lists: e.Lists}
 	a.noteRecalled(e.Recalled)
+	s.noteLostDays(e.LostDays)
 	if e.Excluded != nil {
 		s.exclude(e.Excluded)
 	}

@@ -15,3 +15,18 @@ func (s *State) HistoryParts(visit func(lo, hi []byte, vp route.VP, stored time.
 		}
 	}
 }
+
+// LostDay is one of those parts, by the start of its day.
+type LostDay struct {
+	VP   route.VP   `cbor:"1,keyasint"`
+	From route.Time `cbor:"2,keyasint"`
+}
+
+// noteLostDays keeps a day whose changes are gone from reading as watched, with none.
+func (s *State) noteLostDays(days []LostDay) {
+	for _, d := range days {
+		if vp := s.VP(d.VP); vp != nil && vp.Stops.Begun() {
+			vp.Stops.Unrecord(d.From, d.From+msPerDay)
+		}
+	}
+}

@@ -118,6 +118,24 @@ func (s *Stops) Forget(before route.Time) {
 	}
 }
 
+// Unrecord says that what was seen between two times is lost, as far as the record has come.
+func (s *Stops) Unrecord(from, to route.Time) {
+	lost := Gap{From: max(from, s.Gaps[0].To), To: min(to, s.Reported), Reason: Unrecorded}
+	if lost.length() == 0 {
+		return
+	}
+	before, after := s.Gaps[:1:1], []Gap{lost}
+	for _, g := range s.Gaps[1:] {
+		if part := g.within(0, lost.From); part.length() > 0 {
+			before = append(before, part)
+		}
+		if part := g.within(lost.To, forever); part.length() > 0 {
+			after = append(after, part)
+		}
+	}
+	s.Gaps = slices.Concat(before, after)
+}
+
 // Resumed returns when the latest stop ended, or zero if there has been none.
 func (s *Stops) Resumed() route.Time {
 	if n := len(s.Gaps); n > 1 && s.Gaps[n-1].Reason != Unrecorded {

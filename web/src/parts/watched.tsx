@@ -6,7 +6,7 @@ import { eventLink } from "../router";
 const reasons: Record<GapReason, string> = {
   [GapReason.UNSPECIFIED]: "not watched",
   [GapReason.BEFORE_HISTORY]: "before the history begins",
-  [GapReason.UNRECORDED]: "an earlier release kept no record",
+  [GapReason.UNRECORDED]: "no record was kept, or a salvage lost it",
   [GapReason.PAUSED]: "probing was paused",
   [GapReason.OFFLINE]: "the prober was not heard",
   [GapReason.BLIND]: "no probe got through",
