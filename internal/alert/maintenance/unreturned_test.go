@@ -24,6 +24,10 @@ func (longWork) GetEvent(context.Context, *api.GetEventRequest) (*api.GetEventRe
 	return &api.GetEventResponse{TopVantagePoints: []*api.Share{{Name: "ams"}}}, nil
 }
 
+func (longWork) CountPaths(context.Context, *api.ListPathsRequest) (*api.CountPathsResponse, error) {
+	return &api.CountPathsResponse{Paths: 1}, nil
+}
+
 func (longWork) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
 	res := &api.ListPathsResponse{}
 	add := func(before, after, now *api.Route, dests ...string) {
