@@ -24,7 +24,7 @@ var linkState = regexp.MustCompile(strings.Join([]string{
 	`[\s"':](link|interface|port|carrier|neighbou?r|nbr|peer|session to):?\s(.*\W)?(down|up|established)\b`,
 	`(lost|gained) carrier`,
 	// BFD speaks of little else, and each maker words it differently.
-	`[\s%|]bfdd?\d*(\[\d+\])?[\s:|](.*\W)?(down|up)\b`,
+	`(^|[^a-z])bfd\S*\s(.*[^a-z])?(admin_?)?(down|up)([^a-z]|$)`,
 }, "|"))
 
 // typed matches what comes before a logged command, which may name anything and is no news.
@@ -47,10 +47,13 @@ func (inv *inventory) hopsIn(sender netip.Addr, message string, said *heard.Mess
 	}
 	own := r.interfacesAmong(words(message))
 	for _, word := range words(message[news[0]:]) {
-		if addr, found := addressIn(word); found && inv.byAddress[addr] == r {
-			own = append(own, addr)
-		} else if found {
-			hops = append(hops, addr)
+		// A slash or a dash may join the two ends of a session.
+		for part := range strings.FieldsFuncSeq(word, func(c rune) bool { return c == '/' || c == '-' }) {
+			if addr, found := addressIn(part); found && inv.byAddress[addr] == r {
+				own = append(own, addr)
+			} else if found {
+				hops = append(hops, addr)
+			}
 		}
 	}
 	about := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(own, hops)), route.Addr.Compare))
@@ -89,7 +92,7 @@ func readings(word string) []string {
 
 // addressIn finds an address that paths can show. Junos follows a neighbour's with a plus and its port.
 func addressIn(word string) (route.Addr, bool) {
-	if end := strings.IndexAny(word, "+/%"); end >= 0 {
+	if end := strings.IndexAny(word, "+%"); end >= 0 {
 		word = word[:end]
 	}
 	for _, text := range readings(word) {

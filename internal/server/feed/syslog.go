@@ -76,7 +76,7 @@ func (f *Feeds) hearSyslog(now time.Time, sender netip.Addr, message []byte) out
 		said.Text = heard.Line(header.ReplaceAll(message, nil))
 		f.record.add(said)
 	}
-	who := speaker{router: sender}
+	who := speaker{router: said.From.IP()} // the sender may be a relay
 	if o == used && f.queue.floods(now, who) {
 		return flooded
 	}

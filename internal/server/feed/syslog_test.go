@@ -69,6 +69,11 @@ var vendors = [][2]string{
 	{"bfd[1]: %L2-BFD-6-SESSION_STATE_DOWN : BFD session to neighbor 203.0.113.2 on interface uplink has gone down", byUplink + " 203.0.113.2"},
 	{"sr_bfd_mgr: bfd|1|1|00001|W: BFD: Session from 192.0.2.44:16385 to 203.0.113.2:16386 has transitioned to the DOWN state", byUplink + " 203.0.113.2"},
 	{"swss#orchagent: :- doTask: BFD session state for default|default|203.0.113.2 changed from Up to Down", "203.0.113.2"},
+	{"%%10BFD/5/BFD_CHANGE_FSM: Sess[192.0.2.44/203.0.113.2, LD/RD:513/514, SessType:Ctrl, LinkType:INET], Ver:1, Sta: UP->DOWN, Diag: 1", byUplink + " 203.0.113.2"},
+	{"%%10BFD/5/BFD_CHANGE_FSM: Sess[2001:db8::4/2001:db8:7::1, LD/RD:513/514], Sta: DOWN->INIT", "2001:db8:7::1 2001:db8::4 2001:db8::5"},
+	{"raslogd: [BFD-1002], 77, INFO, BFD Session DOWN for neighbor 203.0.113.2", "203.0.113.2"},
+	{"sr_bfd_mgr: Session 192.0.2.44->203.0.113.2 is ADMIN_DOWN", byUplink + " 203.0.113.2"},
+	{"bfdd[9]: BFD profile uplinks now applies to 203.0.113.2 on uplink", "ignored"},
 	{"mgd[1]: UI_CMDLINE_READ_LINE: command 'show bfd session 203.0.113.2 | match down'", "ignored"},
 	{"ifmgr[1]: %PKT_INFRA-LINK-3-UPDOWN : Interface Bundle-Ether7, changed state to Down", "192.0.2.56 192.0.2.57"},
 	{"sshd[1]: Accepted publickey for admin from 203.0.113.2 port 4000 ssh2", "ignored"},
@@ -127,4 +132,16 @@ func FuzzSyslog(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestARoutersFloodMutesNoOtherBehindItsRelay(t *testing.T) {
+	f, now, relay := unplugged(), time.Now(), ip("198.51.100.77")
+	f.inventory.Store(newInventory(slices.Values(interfaces)))
+	last := used
+	for n := range 2 * mostPerSpeaker {
+		last = f.hearSyslog(now, relay, fmt.Appendf(nil, "<6>edge2 bgpd: neighbor 10.0.%d.%d down", n>>8, n&255))
+	}
+	if other := f.hearSyslog(now, relay, []byte("<6>gw.fra kernel: eth0: Link is Down")); last != flooded || other != used {
+		t.Errorf("the flood is %s, and the other router's news %s", last, other)
+	}
 }
