@@ -46,3 +46,24 @@ A leak of 100,001 prefixes from 5,000 origins is one notice of under 12 KiB, and
 
 All routers shared one limit of 3 million prefixes, and whoever spoke after it was reached lost their routes. One prefix with ever new origins had no limit at all, and each update read them all.
 The router that holds the most now gives way. In a survey each router has 131,072 routes at most, and one that is cut short gives no all-clear.
+
+## Each victim, and each rule
+
+Testers showed five ways in which a victim heard nothing. The alert had one list of five customers, one count of prefixes, and rules that only ever began. News was a change in those.
+Now a look finds who is harmed under which rule, by which feed, and keeps a route as the witness of each. A rule fires while a kept route holds it. A route is untold until a notice has listed it.
+
+| Option | Why not, or why |
+|---|---|
+| An alert for each victim | A leak would page once for each customer |
+| A stray for each route and victim | 100,000 routes into an aggregate of 10,000 customers are a billion. Routes share a list of victims, and a rule reads each list once |
+| Keep 64 routes, and judge the rest by what is seen now | The 65th victim would be cleared as soon as its router was away |
+| Witnesses past the 64, up to 512, and then one for each rule and feed | Taken. 200 victims of one route are told in four notices, 15 s apart |
+
+Only the choice that was taken was built. A victim past the 512th is in no notice, though its own rule fires and ends rightly.
+`TestEachVictimIsToldAndClearedInRandomStories` plays eight customers in two prefixes, three sessions, six strangers and failovers.
+
+A feed is now one table: its router and peer, its IP version, its side of the policy, and the router's name. "The router is here and the peer is not" passed for a peer that is down, which is false with two sessions.
+It now takes a Peer Down, or a session that began after the route was seen and is not for the other IP version alone. A router that changes its name while it is away costs ten minutes in place of the hold.
+
+A target had its customer's labels, and each reader had to remember to leave it out. Two did. It now has other labels, so a reader has to ask for it, as `impact` does.
+It still counts in the total of an event that it joins, and in answers by `prefix` other than coverage and outages.

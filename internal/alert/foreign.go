@@ -2,7 +2,6 @@ package alert
 
 import (
 	"cmp"
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"changewatch.dev/changewatch/internal/alert/foreign"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
-	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 // Alerts about foreign routes rest on BGP alone. journal/foreign-routes.md has the reasons.
@@ -19,6 +17,10 @@ import (
 const (
 	// An alert keeps so many routes and strangers. Past the second, or as the last of mostWithoutEvent, it speaks for all further strangers.
 	mostForeignRoutes, mostStrangers = 64, 128
+	// It keeps further routes as witnesses for the victims that have none yet, up to mostKeptRoutes, and then only for rules.
+	mostKeptRoutes = 512
+	// victimsEvery spaces the updates that tell of a further victim or stranger.
+	victimsEvery = 15 * time.Second
 	// A route that is not seen is given up once its peer, or its router, has been away for so long.
 	peerAwaited, routerAwaited = 10 * time.Minute, 24 * time.Hour
 )
@@ -30,16 +32,19 @@ type Foreign struct {
 	// Routes stand for all that it has, which were to so many Prefixes.
 	Routes   []*ForeignRoute `cbor:"3,keyasint,omitempty"`
 	Prefixes uint32          `cbor:"4,keyasint,omitempty"`
-	// Customers are the most affected, and Told those that its webhooks last heard of.
+	// Customers are the victims of the first few routes. Key 6 had those that release 0.5.0 had told of.
 	Customers []string `cbor:"5,keyasint,omitempty"`
-	Told      []string `cbor:"6,keyasint,omitempty"`
-	// ToldPrefixes is how many they heard of.
+	// ToldPrefixes is how many its webhooks heard of, or fewer if some have gone since.
 	ToldPrefixes uint32 `cbor:"7,keyasint,omitempty"`
 	// GivenUp says that some route was never seen to go.
 	GivenUp bool `cbor:"8,keyasint,omitempty"`
+	// Cleared are the last few victims whose routes have all gone, and Lost those for whom a router has not said. Owed says that webhooks have yet to hear.
+	Cleared []string `cbor:"9,keyasint,omitempty"`
+	Lost    []string `cbor:"10,keyasint,omitempty"`
+	Owed    bool     `cbor:"11,keyasint,omitempty"`
 }
 
-// ForeignRoute is one of them.
+// ForeignRoute is one of them, for one of its victims.
 type ForeignRoute struct {
 	Stray     foreign.Stray `cbor:"1,keyasint"`
 	Upstreams []route.ASN   `cbor:"2,keyasint,omitempty"`
@@ -51,7 +56,17 @@ type ForeignRoute struct {
 	Unseen route.Time `cbor:"6,keyasint,omitempty"`
 	// PeerDown is since when that has been because its router has no routes from the peer.
 	PeerDown route.Time `cbor:"7,keyasint,omitempty"`
+	// Since is when its feed was first seen to have it.
+	Since route.Time `cbor:"8,keyasint,omitempty"`
+	// Rules are those that it holds firing.
+	Rules []string `cbor:"9,keyasint,omitempty"`
+	// Untold says that no notice has yet listed a route of its stranger to its victim.
+	Untold bool `cbor:"10,keyasint,omitempty"`
 }
+
+func (r *ForeignRoute) victim() string { return customerName(r.Stray.Customer) }
+
+func (r *ForeignRoute) seen() bool { return r.Gone == 0 && r.Unseen == 0 }
 
 func (r *ForeignRoute) stands() bool { return r.Gone == 0 && r.PeerDown == 0 }
 
@@ -67,43 +82,11 @@ type Survey struct {
 	Since  map[route.ASN]route.Time
 	// Detail fills in a route that an alert is to keep, given the targets that are taken.
 	Detail func(r *ForeignRoute, taken []route.Addr)
+	// Mixed says that a server of the last release may still lead, which would never fire a rule again.
+	Mixed bool
 }
 
 func (r Rule) onForeignRoutes() bool { return r.MinForeignPrefixes > 0 }
-
-func (r Rule) counts(s foreign.Stray, within netip.Prefix) bool {
-	return (!within.IsValid() || within.Overlaps(s.Prefix)) && (r.AS == 0 || route.ASN(r.AS) == s.Customer.Origin) && wire.HasLabels(s.Customer.Labels, r.Labels)
-}
-
-// matchForeign returns the rules that some routes match, and the routes that those count.
-func (c Config) matchForeign(strays []foreign.Stray) (rules []string, counted []foreign.Stray) {
-	counts := make([]bool, len(strays))
-	for _, rule := range c.ForeignRules() {
-		within, _ := wire.ParsePrefix(rule.Prefix) // which is not valid if there is none
-		its := slices.DeleteFunc(slices.Clone(strays), func(s foreign.Stray) bool { return !rule.counts(s, within) })
-		if prefixesOf(its) >= rule.MinForeignPrefixes {
-			rules = append(rules, rule.Name)
-			for i, s := range strays {
-				counts[i] = counts[i] || rule.counts(s, within)
-			}
-		}
-	}
-	for i, s := range strays {
-		if counts[i] {
-			counted = append(counted, s)
-		}
-	}
-	return rules, counted
-}
-
-func prefixesOf(strays []foreign.Stray) (n uint32) {
-	for i, s := range strays {
-		if i == 0 || s.Prefix != strays[i-1].Prefix {
-			n++
-		}
-	}
-	return n
-}
 
 // FiringForeign returns the alerts about foreign routes that fire.
 func (s *State) FiringForeign() []*Alert {
@@ -145,12 +128,11 @@ func (s *State) Diverted() (strangers map[route.Addr]route.ASN) {
 // Disputed returns a test for those of the customers' prefixes that may have a route which a rule counts. Strays lack those of routers that are away.
 func (s *State) Disputed(cfg Config, strays []foreign.Stray) func(netip.Prefix) bool {
 	named := map[netip.Prefix]bool{}
-	_, counted := cfg.matchForeign(strays)
-	for _, stray := range counted {
+	for _, stray := range cfg.charge(strays) {
 		named[stray.Prefix] = true
 	}
 	for _, a := range s.FiringForeign() {
-		if len(a.Foreign.Routes) == mostForeignRoutes {
+		if len(a.Foreign.Routes) >= mostForeignRoutes {
 			return func(netip.Prefix) bool { return true }
 		}
 		for _, r := range a.Foreign.Routes {
@@ -176,10 +158,14 @@ func (s *State) FollowForeign(cfg Config, survey *Survey) {
 			open = a
 		}
 	}
-	own := map[*Alert][]foreign.Stray{}
-	untold := func(stray foreign.Stray) bool { return claims[stray.Stranger()] == nil }
-	_, news := cfg.matchForeign(slices.DeleteFunc(slices.Clone(survey.Strays), func(stray foreign.Stray) bool { return !untold(stray) || stray.Doubtful() }))
-	if slices.ContainsFunc(news, func(stray foreign.Stray) bool { return survey.At.Sub(survey.Since[stray.Stranger()]) >= cfg.Waits() }) {
+	kept := map[hijack]bool{}
+	for _, r := range s.ForeignRoutes() {
+		kept[hijackOf(r.Stray)] = true
+	}
+	charges := cfg.charge(slices.DeleteFunc(slices.Clone(survey.Strays), func(stray foreign.Stray) bool { return stray.Doubtful() && !kept[hijackOf(stray)] }))
+	untold := func(c charge) bool { return claims[c.Stranger()] == nil }
+	news := slices.DeleteFunc(slices.Clone(charges), func(c charge) bool { return !untold(c) })
+	if slices.ContainsFunc(news, func(c charge) bool { return survey.At.Sub(survey.Since[c.Stranger()]) >= cfg.Waits() }) {
 		if open == nil {
 			open = &Alert{ID: s.freeID(survey.At), Opened: survey.At, Foreign: &Foreign{Rest: len(firing)+1 >= mostWithoutEvent}}
 			s.Alerts, firing = append(s.Alerts, open), append(firing, open)
@@ -192,7 +178,8 @@ func (s *State) FollowForeign(cfg Config, survey *Survey) {
 			}
 		}
 	}
-	for _, stray := range survey.Strays {
+	own := map[*Alert][]charge{}
+	for _, stray := range charges {
 		if a := claims[stray.Stranger()]; a != nil {
 			own[a] = append(own[a], stray)
 		} else if open != nil && open.Foreign.Rest {
@@ -207,94 +194,114 @@ func (s *State) FollowForeign(cfg Config, survey *Survey) {
 	}
 }
 
-func (s *State) followForeign(cfg Config, survey *Survey, a *Alert, strays []foreign.Stray) {
+// followForeign compares what is foreign now with what an alert has told. Each rule and victim is held by the routes that are kept for it.
+func (s *State) followForeign(cfg Config, survey *Survey, a *Alert, charges []charge) {
 	f, now := a.Foreign, survey.At
-	left := slices.DeleteFunc(slices.Clone(f.Routes), func(r *ForeignRoute) bool { return f.isOver(r, cfg, survey, strays) })
-	strays = slices.DeleteFunc(slices.Clone(strays), func(stray foreign.Stray) bool { return stray.Doubtful() && !keeps(left, stray) })
-	rules, counted := cfg.matchForeign(strays)
-	if len(left)+len(counted) == 0 {
+	var left, over []*ForeignRoute
+	for _, r := range f.Routes {
+		if r.Rules == nil { // release 0.5.0 kept it
+			r.Rules = slices.Clone(a.Rules)
+		}
+		if r.isOver(cfg, survey) {
+			over, f.GivenUp = append(over, r), f.GivenUp || r.stands()
+		} else {
+			left = append(left, r)
+		}
+	}
+	if len(left)+len(charges) == 0 {
 		s.close(cfg, now, a)
 		return
 	}
+	keptAll := f.Prefixes <= prefixesOf(nil, f.Routes)
 	f.Routes = left
-	customers := byCustomer(counted)
-	s.keepForeign(survey, f, customers)
-	// While a feed cannot say, nothing is counted off.
-	if n := prefixesOf(counted); n > f.Prefixes || n > 0 && !slices.ContainsFunc(left, func(r *ForeignRoute) bool { return r.Unseen != 0 }) {
-		f.Prefixes, f.Customers = n, nil
-		for _, its := range customers[:min(len(customers), namedCustomers)] {
-			f.Customers = append(f.Customers, customerName(its[0].Customer))
+	s.keepForeign(survey, f, charges)
+	f.release(over)
+	// Routes that are not kept are counted off only while every feed can say.
+	if n := prefixesOf(charges, f.Routes); keptAll || n > f.Prefixes || len(charges) > 0 && !slices.ContainsFunc(left, func(r *ForeignRoute) bool { return r.Unseen != 0 }) {
+		f.Prefixes, f.ToldPrefixes = n, min(n, f.ToldPrefixes)
+	}
+	var held []string
+	for _, r := range f.Routes {
+		for _, rule := range r.Rules {
+			held = including(held, rule)
 		}
 	}
+	f.putNewsFirst(slices.DeleteFunc(slices.Clone(held), a.firesUnder))
 	if a.Description.Is == nil {
 		a.describeForeign(now)
 	}
 	told := a.Told.At
-	behind := s.widen(cfg, now, a, rules, a.Description.Is)
-	spread := f.Prefixes >= 2*f.ToldPrefixes || slices.ContainsFunc(f.Customers, func(name string) bool { return !slices.Contains(f.Told, name) })
-	if a.Told.At == told && spread && now.Sub(told) >= updateEvery {
+	behind := a.turnRules(cfg, survey, held)
+	for _, name := range s.widen(cfg, now, a, held, a.Description.Is) {
+		behind = including(behind, name)
+	}
+	if a.Told.At == told && f.hasNews(now.Sub(told)) {
 		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, a.To)
 	} else if len(behind) > 0 {
 		s.tell(cfg, now, a, api.NoticeKind_NOTICE_KIND_UPDATED, behind)
 	}
 	if a.Told.At != told {
-		f.Told, f.ToldPrefixes = f.Customers, f.Prefixes
+		f.ToldPrefixes, f.Owed = f.Prefixes, false
+		for _, r := range f.listed() {
+			r.Untold = false
+		}
 	}
 	a.notePostings(cfg, now)
 }
 
 // isOver keeps up with a route. Only a feed that had it, and is whole, can show that it has gone.
-func (f *Foreign) isOver(r *ForeignRoute, cfg Config, survey *Survey, strays []foreign.Stray) bool {
-	now, from := survey.At, r.Stray.From
-	if i, seen := slices.BinarySearchFunc(strays, r.Stray, foreign.Stray.Compare); seen {
-		r.Stray.Route, r.Gone, r.Unseen, r.PeerDown = strays[i].Route, 0, 0, 0
+func (r *ForeignRoute) isOver(cfg Config, survey *Survey) bool {
+	now := survey.At
+	if i, seen := slices.BinarySearchFunc(survey.Strays, r.Stray, foreign.Stray.Compare); seen {
+		if !r.seen() || r.Stray.From != survey.Strays[i].From {
+			r.Since = now
+		}
+		r.Stray.Route, r.Gone, r.Unseen, r.PeerDown = survey.Strays[i].Route, 0, 0, 0
 		return false
 	}
-	if slices.Contains(survey.Whole, from) {
+	// Each kind of absence is timed by itself, or a router that was long away would be given up as its first peer comes back.
+	switch survey.Lacking(r.Stray.From, now.Sub(r.Since)) {
+	case asn.Withdrawn:
 		r.Gone, r.Unseen, r.PeerDown = cmp.Or(r.Gone, now), 0, 0
 		return now.Sub(r.Gone) >= cfg.hold()
-	}
-	// Each kind of absence is timed by itself, or a router that was long away would be given up as its first peer comes back.
-	peerDown := slices.Contains(survey.Routers, from.Router) && !slices.Contains(survey.Partial, from)
-	if r.Gone, r.Unseen = 0, cmp.Or(r.Unseen, now); peerDown {
-		r.PeerDown = cmp.Or(r.PeerDown, now)
+	case asn.PeerDown:
+		r.Gone, r.Unseen, r.PeerDown = 0, cmp.Or(r.Unseen, now), cmp.Or(r.PeerDown, now)
 		return now.Sub(r.PeerDown) >= peerAwaited
+	default:
+		r.Gone, r.Unseen, r.PeerDown = 0, cmp.Or(r.Unseen, now), 0
+		return now.Sub(r.Unseen) >= routerAwaited
 	}
-	r.PeerDown = 0
-	lost := now.Sub(r.Unseen) >= routerAwaited
-	f.GivenUp = f.GivenUp || lost
-	return lost
 }
 
-func keeps(routes []*ForeignRoute, stray foreign.Stray) bool {
-	return slices.ContainsFunc(routes, func(r *ForeignRoute) bool { return r.Stray.Compare(stray) == 0 })
-}
-
-// keepForeign fills an alert's routes, with the customers in turn.
-func (s *State) keepForeign(survey *Survey, f *Foreign, customers [][]foreign.Stray) {
-	var taken []route.Addr
-	for _, r := range s.ForeignRoutes() {
-		taken = append(taken, r.Target)
-	}
-	for turn := range mostForeignRoutes {
-		for _, its := range customers {
-			if len(f.Routes) == mostForeignRoutes {
-				return
-			} else if turn < len(its) && !keeps(f.Routes, its[turn]) {
-				r := &ForeignRoute{Stray: its[turn]}
-				survey.Detail(r, taken)
-				f.Routes, taken = append(f.Routes, r), append(taken, r.Target)
+// turnRules ends the rules that no route holds, and fires again those that one does. It returns the webhooks that must hear of that.
+func (a *Alert) turnRules(cfg Config, survey *Survey, held []string) (to []string) {
+	for _, name := range a.Rules {
+		switch p, holds := a.Postings[name], slices.Contains(held, name); {
+		case holds && p.Ended != 0:
+			p.From, p.Ended, p.Past = survey.At, 0, nil
+			a.Postings[name] = p
+			for _, receiver := range p.To {
+				a.owe(receiver, survey.At)
+			}
+		case !holds && p.Ended == 0 && !survey.Mixed:
+			p.Ended = survey.At
+			a.Postings[name] = p
+		default:
+			continue
+		}
+		for _, rule := range cfg.ForeignRules() {
+			for _, receiver := range a.To {
+				if rule.Name == name && rule.Tells(receiver) {
+					to = including(to, receiver)
+				}
 			}
 		}
 	}
+	return to
 }
 
-// byCustomer has the one with the most routes first.
-func byCustomer(strays []foreign.Stray) [][]foreign.Stray {
-	all := map[string][]foreign.Stray{}
-	for _, s := range strays {
-		name := customerName(s.Customer)
-		all[name] = append(all[name], s)
-	}
-	return slices.SortedFunc(maps.Values(all), func(a, b []foreign.Stray) int { return cmp.Or(len(b)-len(a), a[0].Compare(b[0])) })
+// hasNews reports whether the webhooks, which last heard some time ago, are due an update.
+func (f *Foreign) hasNews(ago time.Duration) bool {
+	return ago >= updateEvery && (f.Owed || f.Prefixes >= 2*f.ToldPrefixes) ||
+		ago >= victimsEvery && slices.ContainsFunc(f.Routes, func(r *ForeignRoute) bool { return r.Untold })
 }

@@ -38,7 +38,7 @@ func (f *Foreign) message() *api.ForeignRoutes {
 		return nil
 	}
 	m := &api.ForeignRoutes{Prefixes: f.Prefixes}
-	for _, r := range f.Routes {
+	for _, r := range f.listed() {
 		s := r.Stray
 		one := &api.ForeignRoute{
 			Prefix: s.Prefix.String(), Origin: uint32(s.Ends.Origin), Upstream: uint32(s.Ends.Upstream), Router: s.From.Router.String(),
@@ -73,9 +73,14 @@ func (f *Foreign) summary(closed bool) string {
 	case closed:
 		return "BGP no longer shows " + what + ", other than as expected"
 	case f.Prefixes > 1:
-		return "BGP shows " + what + ", such as " + f.Routes[0].text()
+		what += ", such as "
+	default:
+		what += ": "
 	}
-	return "BGP shows " + what + ": " + f.Routes[0].text()
+	if what += f.Routes[0].text(); len(f.Cleared) > 0 {
+		what += ". It no longer shows one for " + show.Text(strings.Join(f.Cleared[max(len(f.Cleared)-namedCustomers, 0):], ", "))
+	}
+	return "BGP shows " + what
 }
 
 func (r *ForeignRoute) text() string {
@@ -120,6 +125,12 @@ func (f *Foreign) details() string {
 	}
 	if more := int(f.Prefixes) - namedRoutes; more > 0 {
 		lines = append(lines, "Further prefixes: "+show.Number(more))
+	}
+	if len(f.Cleared) > 0 {
+		lines = append(lines, "BGP no longer shows one for: "+show.Text(strings.Join(f.Cleared, ", ")))
+	}
+	if len(f.Lost) > 0 {
+		lines = append(lines, "Not known to be over, since a router has not said for a day, for: "+show.Text(strings.Join(f.Lost, ", ")))
 	}
 	return strings.Join(append(lines, "If they are in order, name their AS under `expected` in the configuration of alerts."), "\n")
 }

@@ -25,7 +25,7 @@ const announcedWait = 15 * time.Second
 
 // SyncDestinations brings the destinations and origins in line with a BGP table.
 func (s *Server) SyncDestinations(ctx context.Context, req *api.SyncDestinationsRequest) (*api.SyncDestinationsResponse, error) {
-	table, err := parseOrigins(req.GetRoutes())
+	table, err := parseOrigins(req.GetRoutes(), false)
 	switch {
 	case req.GetBmp() && len(req.GetRoutes()) > 0:
 		err = invalid("give a table or ask for BMP's, but not both")

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
 	"github.com/osrg/gobgp/v4/pkg/packet/bmp"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
@@ -84,4 +86,31 @@ func TestForeignRoutesAtEveryServerMakeOneAlertThatOutlastsEachOfThem(t *testing
 		list, _ := c.Client.ListDestinations(t.Context(), &api.ListDestinationsRequest{})
 		return len(list.GetDestinations()) == 1+len(targets)
 	})
+}
+
+func TestAForeignRoutesTargetCountsForNoCustomer(t *testing.T) {
+	t.Parallel()
+	c := servertest.Plan(t, 1, server.Config{Shards: 1, Alerts: alert.Config{Wait: new(time.Duration(0))}})
+	c.Configure(0, func(cfg *server.Config) {
+		cfg.Feeds.BMP = feed.Inlet{Listen: servertest.FreeAddress(t), Sources: []string{"127.0.0.0/8"}}
+	})
+	c.Run(0)
+	c.AwaitReady()
+	acme := map[string]string{"customer": "acme"}
+	_, errVP := c.Client.SetVantagePoints(t.Context(), &api.SetVantagePointsRequest{Names: []string{"ams"}})
+	_, errOrigins := c.Client.SetOrigins(t.Context(), &api.SetOriginsRequest{Origins: []*api.Origin{{Prefix: "198.19.0.0/16", Asn: 7}}})
+	_, err := c.Client.UpdateDestinations(t.Context(), &api.UpdateDestinationsRequest{Add: []*api.Destination{{Address: "198.19.0.1", Labels: acme}}})
+	if err = errors.Join(errVP, errOrigins, err); err != nil {
+		t.Fatal(err)
+	}
+	sendRoute(t, c.Config(0).Feeds.BMP.Listen, "198.19.1.0/24", 666)
+	servertest.Await(t, "the target's path", func() bool {
+		count, _ := c.Client.CountPaths(t.Context(), &api.ListPathsRequest{})
+		return count.GetPaths() == 2
+	})
+	for _, filter := range []*api.PathFilter{{Labels: acme}, {Asn: 7}, {Prefix: "198.19.0.0/16"}, nil} {
+		if res, err := c.Client.ListEvents(t.Context(), &api.ListEventsRequest{Filter: filter, Since: timestamppb.New(time.Now().Add(-time.Hour))}); res.GetWatched().GetPaths() != 1 {
+			t.Errorf("%v: %v, %v", filter, res.GetWatched(), err)
+		}
+	}
 }

@@ -161,21 +161,26 @@ func (s *Server) UpdateExclusions(ctx context.Context, req *api.UpdateExclusions
 
 // SetOrigins replaces the prefix-to-AS table.
 func (s *Server) SetOrigins(ctx context.Context, req *api.SetOriginsRequest) (*api.Ack, error) {
-	table, err := parseOrigins(req.GetOrigins())
+	table, err := parseOrigins(req.GetOrigins(), !s.Mixed())
 	if err != nil {
 		return nil, err
 	}
 	return s.commit(ctx, &catalog.Entry{Origins: table})
 }
 
-func parseOrigins(origins []*api.Origin) (*asn.Table, error) {
+// parseOrigins goes by the last row of a prefix. With several, it keeps the others as its further origins.
+func parseOrigins(origins []*api.Origin, several bool) (*asn.Table, error) {
 	table := &asn.Table{}
+	add := table.Add
+	if several {
+		add = table.AddRow
+	}
 	for i, o := range origins {
 		prefix, err := wire.ParsePrefix(o.GetPrefix())
 		if err != nil {
 			return nil, invalid("origin %d: %w", i+1, err)
 		}
-		table.Add(prefix, route.ASN(o.GetAsn()))
+		add(prefix, route.ASN(o.GetAsn()))
 	}
 	return table, nil
 }

@@ -34,7 +34,9 @@ type Upstreams map[asn.Ends]route.Time
 // Stray is a route that is not expected.
 type Stray struct {
 	asn.Route `cbor:"1,keyasint"`
-	Customer  Customer `cbor:"2,keyasint"`
+	// Customer is one of its Victims.
+	Customer Customer `cbor:"2,keyasint"`
+	Victims  *Victims `cbor:"-"`
 }
 
 // Stranger returns the AS that should not be on its path.
@@ -75,7 +77,7 @@ func (j *Judge) Survey(now route.Time) *asn.Survey {
 // known reports whether the origins have that very prefix, from that origin.
 func (j *Judge) known(r asn.Route, c Customer) bool {
 	origin, _ := j.origins.Get(r.Prefix)
-	return origin == r.Ends.Origin || r.Prefix == c.Prefix && r.Ends.Origin == c.Origin
+	return origin == r.Ends.Origin || slices.Contains(j.origins.Further(r.Prefix), r.Ends.Origin) || r.Prefix == c.Prefix && r.Ends.Origin == c.Origin
 }
 
 // Learn takes in the upstreams that carry customers' known prefixes, and reports whether Learnt has changed.
@@ -106,7 +108,7 @@ func (j *Judge) Strays(routes []asn.Route) (strays []Stray) {
 			if slices.Contains(j.Own, r.Ends.Upstream) { // FRR puts its own AS before the paths that it sends after policy
 				r.Ends.Upstream = 0
 			}
-			strays = append(strays, Stray{r, c})
+			strays = append(strays, Stray{Route: r, Customer: c})
 		}
 	}
 	slices.SortStableFunc(strays, func(a, b Stray) int {
@@ -117,7 +119,15 @@ func (j *Judge) Strays(routes []asn.Route) (strays []Stray) {
 		}
 		return -1
 	})
-	return slices.CompactFunc(strays, func(a, b Stray) bool { return a.Compare(b) == 0 })
+	strays = slices.CompactFunc(strays, func(a, b Stray) bool { return a.Compare(b) == 0 })
+	for i, s := range strays {
+		if i > 0 && s.Prefix == strays[i-1].Prefix {
+			strays[i].Victims = strays[i-1].Victims
+		} else {
+			strays[i].Victims = j.victims(s.Prefix, s.Customer.Prefix)
+		}
+	}
+	return strays
 }
 
 // Compare is zero for routes that take the same prefix to the same stranger.
@@ -128,7 +138,9 @@ func (s Stray) Compare(other Stray) int {
 func (j *Judge) expects(r asn.Route, c Customer) bool {
 	said := j.Expected[c.Origin]
 	ours := func(as route.ASN) bool { return as == 0 || as == asn.Unread || slices.Contains(j.Own, as) }
-	theirs := func(as route.ASN) bool { return as == c.Origin || slices.Contains(said.Origins, as) }
+	theirs := func(as route.ASN) bool {
+		return c.HasOrigin(as) || slices.Contains(said.Origins, as)
+	}
 	switch origin, upstream := r.Ends.Origin, r.Ends.Upstream; {
 	case origin == asn.Unread && upstream != 0 && !theirs(upstream): // a path that was read has it in place of a number of four bytes
 		return slices.Max(slices.Concat(j.Own, said.Origins, []route.ASN{c.Origin})) > math.MaxUint16

@@ -14,6 +14,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/server/listsync"
+	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
 )
@@ -21,6 +22,8 @@ import (
 const (
 	// surveyEvery spaces the surveys, since each reads all that the routers have.
 	surveyEvery = 5 * time.Second
+	// askShardsFor bounds the time that one survey spends on the choice of targets.
+	askShardsFor = 2 * time.Second
 	// mostTargets bounds the destinations that all alerts add together.
 	mostTargets  = 256
 	upstreamsKey = "bgp/upstreams"
@@ -73,7 +76,7 @@ func (s *sentry) survey(ctx context.Context, state *alert.State, now route.Time)
 			return err
 		}
 	}
-	survey := &alert.Survey{At: now, Findings: found, Strays: judge.Strays(found.Routes), Since: map[route.ASN]route.Time{}}
+	survey := &alert.Survey{At: now, Findings: found, Strays: judge.Strays(found.Routes), Since: map[route.ASN]route.Time{}, Mixed: s.Host.Mixed()}
 	for _, stray := range survey.Strays {
 		if as := stray.Stranger(); s.since[as] != 0 {
 			survey.Since[as] = s.since[as]
@@ -82,10 +85,13 @@ func (s *sentry) survey(ctx context.Context, state *alert.State, now route.Time)
 		}
 	}
 	s.since = survey.Since
+	imported := map[route.Addr]bool{}
+	asking, cancel := context.WithTimeout(ctx, askShardsFor)
+	defer cancel()
 	survey.Detail = func(r *alert.ForeignRoute, taken []route.Addr) {
 		r.Upstreams, r.Drawn = judge.UpstreamsOf(r.Stray.Customer.Origin), judge.Tracked(r.Stray.Prefix)
-		if len(slices.DeleteFunc(slices.Clone(taken), func(addr route.Addr) bool { return !addr.Answers() })) < mostTargets {
-			s.Peek(func(c *catalog.State) { r.Target = r.Stray.Target(c, taken) })
+		if len(taken) < mostTargets {
+			r.Target = s.target(asking, r.Stray, taken, imported)
 		}
 	}
 	_, err = s.ChangeAlerts(ctx, func(_ route.Time, state *alert.State) error {
@@ -93,6 +99,25 @@ func (s *sentry) survey(ctx context.Context, state *alert.State, now route.Time)
 		return nil
 	})
 	return err
+}
+
+// target passes over the addresses that an import tracks. It notes each that it has asked about.
+func (s *sentry) target(ctx context.Context, stray foreign.Stray, taken []route.Addr, imported map[route.Addr]bool) (addr route.Addr) {
+	for taken = slices.Clip(taken); ; taken = append(taken, addr) {
+		ours := false
+		s.Peek(func(c *catalog.State) {
+			addr = stray.Target(c, taken)
+			ours = c.IsTarget(addr)
+		})
+		if _, asked := imported[addr]; addr.Answers() && !ours && !asked {
+			// The page must not wait for a shard, and one that does not answer most likely has no such path.
+			res, _ := s.Host.ListPaths(ctx, &api.ListPathsRequest{Filter: &api.PathFilter{Prefix: addr.String()}})
+			imported[addr] = slices.ContainsFunc(res.GetPaths(), func(p *api.Path) bool { return p.GetDestination() == addr.String() })
+		}
+		if !imported[addr] {
+			return addr
+		}
+	}
 }
 
 // judge also returns the upstreams as they are stored.
@@ -156,9 +181,13 @@ func (s *sentry) aim(ctx context.Context) error {
 	}
 	req := &api.UpdateDestinationsRequest{}
 	for _, r := range state.ForeignRoutes() {
-		if address := r.Target.String(); r.Probed() {
+		if address := r.Target.String(); r.Probed() && !slices.Contains(wanted, address) {
 			if wanted = append(wanted, address); !slices.Contains(had, address) {
-				req.Add = append(req.Add, &api.Destination{Address: address, Labels: r.Stray.Customer.TargetLabels()})
+				labels := catalog.TargetLabels(r.Stray.Prefix, r.Stray.Customer.Labels)
+				if wire.CheckLabels(labels) != nil { // the customer's were as many or as long as may be
+					labels = catalog.TargetLabels(r.Stray.Prefix, nil)
+				}
+				req.Add = append(req.Add, &api.Destination{Address: address, Labels: labels})
 			}
 		}
 	}

@@ -29,6 +29,8 @@ type edge struct {
 	sentry *sentry
 	cfg    alert.Config
 	found  asn.Findings
+	// imported is tracked, though the catalog does not know it.
+	imported string
 }
 
 var transit = asn.Feed{Router: netip.MustParseAddr("192.0.2.1"), Peer: netip.MustParseAddr("192.0.2.2")}
@@ -63,6 +65,10 @@ func (b *edge) connect() {
 }
 
 func (b *edge) Survey(context.Context, *asn.Survey) *asn.Findings { return &b.found }
+
+func (b *edge) ListPaths(context.Context, *api.ListPathsRequest) (*api.ListPathsResponse, error) {
+	return &api.ListPathsResponse{Paths: []*api.Path{{Destination: b.imported}}}, nil
+}
 
 func (b *edge) UpdateDestinations(ctx context.Context, req *api.UpdateDestinationsRequest) (*api.Ack, error) {
 	var l catalog.Listing
@@ -340,4 +346,56 @@ func TestATargetRespectsExclusionsAndPeople(t *testing.T) {
 	b.found.Routes = nil
 	b.pass(3 * time.Minute)
 	b.added("10.2.0.1")
+}
+
+func TestATargetIsNobodysDestination(t *testing.T) {
+	b := newEdge(t, alert.Config{})
+	b.imported = "10.1.0.1"
+	b.announce("10.1.0.0/24", 5, 666)
+	b.pass(time.Minute)
+	b.added("10.1.0.2")
+	b.found.Routes = nil
+	b.pass(3 * time.Minute)
+	target := route.AddrOf(netip.MustParseAddr("10.1.0.2"))
+	if labels := b.catalog.Labels(target); labels["customer"] != "" || !b.catalog.IsTarget(target) || b.catalog.VictimLabels(target)["customer"] != "acme" {
+		t.Error("it has the labels", labels)
+	}
+}
+
+func TestEachOriginOfAPrefixIsExpected(t *testing.T) {
+	b, origins, loaded := newEdge(t, alert.Config{}), &asn.Table{}, &asn.Table{}
+	origins.Add(netip.MustParsePrefix("198.19.0.0/24"), 8)
+	origins.AddFurther(netip.MustParsePrefix("198.19.0.0/24"), 50)
+	if data, _ := origins.MarshalBinary(); loaded.UnmarshalBinary(data) != nil || loaded.Of(b.catalog.Common()[1]) != 8 {
+		t.Fatal("the table does not come back")
+	}
+	b.catalog.Do(&catalog.Entry{Origins: loaded})
+	b.announce("198.19.0.0/24", 0, 50)
+	b.announce("198.19.0.0/25", 0, 50)
+	b.pass(time.Minute)
+	b.expect("")
+	b.announce("198.19.0.128/25", 5, 666)
+	b.pass(time.Minute)
+	b.expect("opened")
+}
+
+func TestEachOfManyVictimsIsListedInSomeNotice(t *testing.T) {
+	b, req := newEdge(t, alert.Config{}), &api.UpdateDestinationsRequest{}
+	for i := range 200 {
+		req.Add = append(req.Add, &api.Destination{Address: fmt.Sprint("198.19.2.", i+1), Labels: map[string]string{"customer": fmt.Sprint("c", i)}})
+	}
+	if _, err := b.UpdateDestinations(t.Context(), req); err != nil {
+		t.Fatal(err)
+	}
+	b.announce("198.19.2.0/24", 5, 666)
+	b.pass(5 * time.Minute)
+	told := map[string]bool{}
+	for _, n := range b.expect("opened updated updated updated") {
+		for _, r := range n.GetAlert().GetForeignRoutes().GetRoutes() {
+			told[r.GetLabels()["customer"]] = true
+		}
+	}
+	if len(told) != len(req.Add) {
+		t.Errorf("%d were told of", len(told))
+	}
 }

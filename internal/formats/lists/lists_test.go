@@ -253,3 +253,10 @@ func TestNoDressHidesAPrefix(t *testing.T) {
 		}
 	})
 }
+
+func TestEveryOriginOfAPrefixIsKept(t *testing.T) {
+	table, err := parseOrigins([]byte("192.0.2.0\t24\t64530_64540,64520\n192.0.2.0\t24\t64550\n"))
+	if got := fmt.Sprint(table.Of(addr("192.0.2.1")), table.Further(netip.MustParsePrefix("192.0.2.0/24"))); err != nil || got != "64530 [64520 64540 64550]" {
+		t.Error(got, err)
+	}
+}

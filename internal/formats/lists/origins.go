@@ -20,7 +20,7 @@ import (
 const maxmindMarker = "\xab\xcd\xefMaxMind.com"
 
 // Origins reads a prefix-to-AS table: CAIDA's (address, length, AS), pyasn's (prefix, AS),
-// or MaxMind's, as a database or CSV. Where a prefix has several origins, the first is taken.
+// or MaxMind's, as a database or CSV. Where a prefix has several origins, the first names its addresses.
 func Origins(path string) (*asn.Table, error) { return load(path, parseOrigins) }
 
 func parseOrigins(data []byte) (*asn.Table, error) {
@@ -83,6 +83,10 @@ func addOrigin(table *asn.Table, r row) error {
 	origin, err := parseASN(r.cell(column))
 	if earlier, _ := table.Get(asn.Canonical(prefix)); earlier == 0 {
 		table.Add(prefix, origin)
+	}
+	for part := range strings.FieldsFuncSeq(r.cell(column), func(c rune) bool { return strings.ContainsRune("_,{} ", c) }) {
+		further, _ := parseASN(part) // zero is none
+		table.AddFurther(prefix, further)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"net/netip"
+	"slices"
 
 	"github.com/gaissmai/bart"
 
@@ -15,15 +16,83 @@ import (
 
 const formatVersion = 1
 
+// mostFurther bounds the further origins of one prefix.
+const mostFurther = 64
+
 // Table maps prefixes to their origin. The zero value is empty, and a nil Table reads as empty.
 // Any number of goroutines may read it once it is filled. It must not be copied.
 type Table struct {
 	origins bart.Table[route.ASN]
+	// further has the other origins of the prefixes that have several, in order.
+	further map[netip.Prefix][]route.ASN
 }
 
 // Add sets the origin of a prefix. Origin zero makes the prefix unknown, whatever covers it.
 func (t *Table) Add(prefix netip.Prefix, origin route.ASN) {
 	t.origins.Insert(Canonical(prefix), origin)
+}
+
+// AddFurther notes that a prefix which has an origin has another too.
+func (t *Table) AddFurther(prefix netip.Prefix, origin route.ASN) {
+	prefix = Canonical(prefix)
+	first, _ := t.origins.Get(prefix)
+	if i, known := slices.BinarySearch(t.further[prefix], origin); !known && first != 0 && origin != 0 && origin != first && len(t.further[prefix]) < mostFurther {
+		if t.further == nil {
+			t.further = map[netip.Prefix][]route.ASN{}
+		}
+		t.further[prefix] = slices.Insert(t.further[prefix], i, origin)
+	}
+}
+
+// AddRow takes in one of Rows.
+func (t *Table) AddRow(prefix netip.Prefix, origin route.ASN) {
+	prefix = Canonical(prefix)
+	earlier, _ := t.origins.Get(prefix)
+	if t.Add(prefix, origin); earlier != 0 {
+		if t.further[prefix] != nil {
+			t.further[prefix] = slices.DeleteFunc(t.further[prefix], func(as route.ASN) bool { return as == origin })
+		}
+		t.AddFurther(prefix, earlier)
+	}
+}
+
+// KeepFurther takes over the origins of an earlier table's prefixes that had several, where one of those is still the origin.
+func (t *Table) KeepFurther(earlier *Table) {
+	if earlier == nil {
+		return
+	}
+	for prefix, others := range earlier.further {
+		was, _ := earlier.origins.Get(prefix)
+		if is, _ := t.origins.Get(prefix); is == was || slices.Contains(others, is) {
+			for _, as := range append(slices.Clip(others), was) {
+				t.AddFurther(prefix, as)
+			}
+		}
+	}
+}
+
+// Further returns the other origins of that very prefix, for reading only.
+func (t *Table) Further(prefix netip.Prefix) []route.ASN {
+	if t == nil {
+		return nil
+	}
+	return t.further[prefix]
+}
+
+// Rows is All with each prefix's further origins before its own, so that a reader who keeps only the last has that.
+func (t *Table) Rows() iter.Seq2[netip.Prefix, route.ASN] {
+	return func(yield func(netip.Prefix, route.ASN) bool) {
+		for prefix, origin := range t.All() {
+			for _, other := range t.Further(prefix) {
+				if !yield(prefix, other) {
+					return
+				}
+			}
+			if !yield(prefix, origin) {
+				return
+			}
+		}
+	}
 }
 
 // Of returns the origin of the longest prefix that holds a, or zero.
@@ -75,11 +144,11 @@ func Canonical(p netip.Prefix) netip.Prefix {
 	return p.Masked()
 }
 
-// MarshalBinary gives equal bytes for equal tables: a version, then for each prefix
+// MarshalBinary gives equal bytes for equal tables: a version, then for each of its Rows
 // its address size, its length, the bytes that the length covers, and its origin.
 func (t *Table) MarshalBinary() ([]byte, error) {
 	out := []byte{formatVersion}
-	for p, origin := range t.All() {
+	for p, origin := range t.Rows() {
 		addr := p.Addr().AsSlice()
 		out = append(out, byte(len(addr)), byte(p.Bits()))
 		out = append(out, addr[:(p.Bits()+7)/8]...)
@@ -106,7 +175,7 @@ func (t *Table) UnmarshalBinary(data []byte) error {
 		var raw [16]byte
 		copy(raw[:], data[2:end])
 		addr, _ := netip.AddrFromSlice(raw[:size])
-		t.Add(netip.PrefixFrom(addr, bits), route.ASN(binary.BigEndian.Uint32(data[end:])))
+		t.AddRow(netip.PrefixFrom(addr, bits), route.ASN(binary.BigEndian.Uint32(data[end:])))
 		data = data[end+4:]
 	}
 	return nil

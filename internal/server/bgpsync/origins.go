@@ -154,5 +154,6 @@ func (p *plan) mergeOrigins() {
 			p.next.Own = append(p.next.Own, prefix)
 		}
 	}
+	p.nextOrigins.KeepFurther(p.origins)
 	slices.SortFunc(p.next.Own, netip.Prefix.Compare)
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"net/netip"
 	"slices"
@@ -33,6 +34,37 @@ type announced struct {
 	arriving map[*session]time.Time
 	// stopped has the routers that may no longer send routes after policy, until one comes.
 	stopped map[scope]bool
+	// connected has every session that has spoken.
+	connected map[*session]*roster
+}
+
+// roster is what one session has said of its peers.
+type roster struct {
+	// instance is of the router's name.
+	instance uint32
+	// up has the tables of each, and down those that it had when it went down.
+	up, down map[peerKey][]rib
+	// views lets a peer's tables be dropped without a walk over those of all others.
+	views map[peerKey]map[view]bool
+}
+
+// enrol must be called with the lock held, by the session's own goroutine.
+func (a *announced) enrol(s *session) *roster {
+	if a.tables == nil {
+		a.numbers, a.tables, a.lossy, a.sources = map[netip.Prefix][]announcement{}, map[view]*roaring.Bitmap{}, map[*session]bool{}, map[source]doubts{}
+		a.stopped, a.connected = map[scope]bool{}, map[*session]*roster{}
+	}
+	if a.connected[s] == nil {
+		a.connected[s] = &roster{crc32.ChecksumIEEE([]byte(s.name)), map[peerKey][]rib{}, map[peerKey][]rib{}, map[peerKey]map[view]bool{}}
+	}
+	return a.connected[s]
+}
+
+// connect notes a router that has yet to send a route.
+func (a *announced) connect(s *session) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.enrol(s)
 }
 
 // scope is one family of a router's routes.
@@ -81,9 +113,13 @@ func (a *announced) update(now time.Time, from source, readings []reading, ends 
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.tables == nil {
-		a.numbers, a.tables, a.lossy, a.sources = map[netip.Prefix][]announcement{}, map[view]*roaring.Bitmap{}, map[*session]bool{}, map[source]doubts{}
-		a.stopped = map[scope]bool{}
+	peers := a.enrol(from.session)
+	if _, known := a.sources[from]; !known && !a.lossy[from.session] {
+		peers.up[from.peer] = append(peers.up[from.peer], from.rib)
+		if peers.down[from.peer] = slices.DeleteFunc(peers.down[from.peer], func(table rib) bool { return table == from.rib }); len(peers.down[from.peer]) == 0 {
+			delete(peers.down, from.peer)
+		}
+		a.boundPeers()
 	}
 	if a.lossy[from.session] {
 		return
@@ -93,7 +129,11 @@ func (a *announced) update(now time.Time, from source, readings []reading, ends 
 	}
 	was, known := a.sources[from]
 	if was.twoReadings && len(readings) == 1 {
-		maps.DeleteFunc(a.tables, func(v view, _ *roaring.Bitmap) bool { return v.source == from && v.withIDs != readings[0].withIDs })
+		for v := range peers.views[from.peer] {
+			if v.source == from && v.withIDs != readings[0].withIDs {
+				a.dropView(v)
+			}
+		}
 	}
 	if is := (doubts{was.damaged || len(readings) == 0, len(readings) > 1, cmp.Or(was.began, now)}); !known || is != was {
 		a.sources[from] = is
@@ -127,6 +167,11 @@ func (a *announced) put(v view, prefix netip.Prefix, ends asn.Ends, withdrawn bo
 	if table == nil {
 		table = roaring.New()
 		a.tables[v] = table
+		if views := a.connected[v.session].views; views[v.peer] == nil {
+			views[v.peer] = map[view]bool{v: true}
+		} else {
+			views[v.peer][v] = true
+		}
 	}
 	for _, earlier := range known {
 		table.Remove(earlier.number)
@@ -141,15 +186,36 @@ func (a *announced) put(v view, prefix netip.Prefix, ends asn.Ends, withdrawn bo
 		a.numbers[prefix] = append(known, announcement{ends, a.next})
 	}
 	if table.IsEmpty() {
-		delete(a.tables, v)
+		a.dropView(v)
 	}
+}
+
+func (a *announced) dropView(v view) {
+	delete(a.tables, v)
+	delete(a.connected[v.session].views[v.peer], v)
 }
 
 func (a *announced) dropPeer(s *session, peer peerKey) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	maps.DeleteFunc(a.tables, func(v view, _ *roaring.Bitmap) bool { return v.session == s && v.peer == peer })
-	maps.DeleteFunc(a.sources, func(from source, _ doubts) bool { return from.session == s && from.peer == peer })
+	peers := a.enrol(s)
+	if tables := peers.up[peer]; tables != nil {
+		a.boundDown()
+		peers.down[peer] = append(peers.down[peer], tables...)
+	}
+	a.forgetPeer(s, peer)
+}
+
+func (a *announced) forgetPeer(s *session, peer peerKey) {
+	peers := a.connected[s]
+	for v := range peers.views[peer] {
+		delete(a.tables, v)
+	}
+	for _, table := range peers.up[peer] {
+		delete(a.sources, source{s, peer, table})
+	}
+	delete(peers.views, peer)
+	delete(peers.up, peer)
 }
 
 func (a *announced) drop(s *session) {
@@ -157,13 +223,17 @@ func (a *announced) drop(s *session) {
 	defer a.mu.Unlock()
 	delete(a.arriving, s)
 	delete(a.lossy, s)
+	a.enrol(s)
 	a.forget(s)
+	delete(a.connected, s)
 }
 
 func (a *announced) forget(s *session) {
 	maps.DeleteFunc(a.stopped, func(of scope, _ bool) bool { return of.session == s })
-	maps.DeleteFunc(a.sources, func(from source, _ doubts) bool { return from.session == s })
-	maps.DeleteFunc(a.tables, func(v view, _ *roaring.Bitmap) bool { return v.session == s })
+	for peer := range a.connected[s].up {
+		a.forgetPeer(s, peer)
+	}
+	clear(a.connected[s].down)
 }
 
 // counts returns a test for the sources that are gone by. Routes from before policy count only for a router that sends no others of their family.
@@ -180,7 +250,8 @@ func (a *announced) counts() func(source) bool {
 // counted returns the tables that a sync goes by.
 func (a *announced) counted() (map[view]*roaring.Bitmap, error) {
 	for s := range a.lossy {
-		return nil, fmt.Errorf("routers have sent over %d prefixes or path ids by BMP, or over %d paths to one prefix, and those of router %v were not kept", mostAnnounced, mostEnds/2, s.router)
+		return nil, fmt.Errorf("routers have sent over %d prefixes, %d tables of neighbours or %d path ids by BMP, or over %d paths to one prefix, and those of router %v were not kept",
+			mostAnnounced, mostSources, mostAnnounced, mostEnds/2, s.router)
 	}
 	counts := a.counts()
 	for from, doubt := range a.sources {

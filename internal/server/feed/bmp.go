@@ -118,6 +118,7 @@ func (s *session) hear(now time.Time, data []byte) outcome {
 	kind := data[bmp.BMP_HEADER_SIZE-1]
 	if kind == bmp.BMP_MSG_INITIATION {
 		s.name = sysName(data[bmp.BMP_HEADER_SIZE:])
+		s.announced.connect(s)
 	}
 	if kind != bmp.BMP_MSG_ROUTE_MONITORING && kind != bmp.BMP_MSG_PEER_UP_NOTIFICATION && kind != bmp.BMP_MSG_PEER_DOWN_NOTIFICATION {
 		return ignored
@@ -191,6 +192,7 @@ func (s *session) peerUp(now time.Time, header bmp.BMPPeerHeader, body cryptobyt
 		return malformed
 	}
 	peer, own := keyOf(header), netip.AddrFrom16(raw)
+	s.announced.connect(s)
 	ours := readOffer(&body)
 	s.peering(peer).agree(ours, readOffer(&body), peer.kind == bmp.BMP_PEER_TYPE_LOCAL_RIB)
 	if peer.address.Is4() {

@@ -15,7 +15,34 @@ const (
 	mostAnnounced = 3_000_000
 	// The prefixes may have usualEnds each, and any one mostEnds.
 	usualEnds, mostEnds = 4, 1024
+	// mostSources bounds the tables of all routers' peers, since each survey lists them.
+	mostSources = 1 << 16
 )
+
+// boundPeers makes room for a further table of a peer.
+func (a *announced) boundPeers() {
+	if len(a.sources) < mostSources {
+		return
+	}
+	weights := map[*session]uint64{}
+	for from := range a.sources {
+		weights[from.session]++
+	}
+	a.evict(weights)
+}
+
+// boundDown forgets the peers that are down of the session that has the most, once all have too many.
+func (a *announced) boundDown() {
+	total, most := 0, &roster{}
+	for _, peers := range a.connected {
+		if total += len(peers.down); len(peers.down) > len(most.down) {
+			most = peers
+		}
+	}
+	if total > mostSources/4 {
+		clear(most.down)
+	}
+}
 
 func (a *announced) keepInBounds() {
 	most := cmp.Or(a.most, mostAnnounced)
@@ -23,7 +50,7 @@ func (a *announced) keepInBounds() {
 		a.sweep()
 	}
 	byPrefixes := len(a.numbers) > most
-	if !byPrefixes && max(a.count/usualEnds, len(a.tables), len(a.sources)) <= most {
+	if !byPrefixes && max(a.count/usualEnds, len(a.tables)) <= most {
 		return
 	}
 	blamed := roaring.New()

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"hash/crc32"
 	"maps"
 	"net/netip"
 	"slices"
@@ -19,24 +20,65 @@ const (
 	settling = time.Minute
 )
 
-func (s source) feed() asn.Feed { return asn.Feed{Router: s.session.router, Peer: s.peer.address} }
+// feed gives a source the name that it has at every server, and after its router connects again.
+func (a *announced) feed(s source) asn.Feed {
+	instance := a.connected[s.session].instance
+	if s.peer.id.IsValid() {
+		instance = crc32.Update(instance, crc32.IEEETable, s.peer.id.AsSlice())
+	}
+	return asn.Feed{Router: s.session.router, Peer: s.peer.address, AFI: s.afi, Accepted: s.accepted, Instance: instance}
+}
+
+// sessions lists who is connected, and the peers that they have said are down.
+func (a *announced) sessions(now time.Time) *asn.Findings {
+	found := &asn.Findings{}
+	for s, peers := range a.connected {
+		its := asn.Session{Router: s.router, Age: now.Sub(s.began), Lossy: a.lossy[s]}
+		note := func(table rib) {
+			if !slices.Contains(its.AFIs, table.afi) {
+				its.AFIs = append(its.AFIs, table.afi)
+			}
+		}
+		for _, tables := range peers.up {
+			for _, table := range tables {
+				note(table)
+			}
+		}
+		for peer, tables := range peers.down {
+			for _, table := range tables {
+				note(table)
+				found.Down = append(found.Down, a.feed(source{s, peer, table}))
+			}
+		}
+		if found.Sessions = append(found.Sessions, its); !its.Lossy && !slices.Contains(found.Routers, s.router) {
+			found.Routers = append(found.Routers, s.router)
+		}
+	}
+	return found
+}
 
 // Survey answers from what the connected routers have. A feed that is in doubt is listed as such, and spoils no other.
 func (f *Feeds) Survey(now time.Time, question *asn.Survey) *asn.Findings {
 	a := &f.announced
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	counts, whole, routers := a.counts(), map[asn.Feed]bool{}, map[netip.Addr]bool{}
+	found, counts, whole := a.sessions(now), a.counts(), map[asn.Feed]bool{}
 	early := func(from source) bool {
 		return now.Sub(a.sources[from].began) < settling || a.isArriving(from.session, now)
 	}
-	for from, doubt := range a.sources {
-		if counts(from) {
-			was, seen := whole[from.feed()]
-			whole[from.feed()], routers[from.session.router] = (was || !seen) && !doubt.damaged && !doubt.twoReadings && !early(from), true
+	for from := range a.sources {
+		feed, after := a.feed(from), from
+		after.accepted = true
+		if _, sent := a.sources[after]; sent { // only that one's routes are given
+			from = after
 		}
+		// A message that could not be read may have been of any family.
+		damaged := slices.ContainsFunc(a.connected[from.session].up[from.peer], func(table rib) bool {
+			return table.accepted == from.accepted && a.sources[source{from.session, from.peer, table}].damaged
+		})
+		was, seen := whole[feed]
+		whole[feed] = (was || !seen) && !damaged && !a.sources[from].twoReadings && !early(from)
 	}
-	found := &asn.Findings{Routers: slices.Collect(maps.Keys(routers))}
 	unusual, routes := a.unusual(question)
 	views := slices.DeleteFunc(slices.Collect(maps.Keys(a.tables)), func(v view) bool {
 		return !counts(v.source) || a.sources[v.source].twoReadings || !a.tables[v].Intersects(unusual)
@@ -48,12 +90,12 @@ func (f *Feeds) Survey(now time.Time, question *asn.Survey) *asn.Findings {
 	for _, v := range views {
 		for numbers := roaring.And(a.tables[v], unusual).Iterator(); numbers.HasNext(); {
 			if taken[v.session.router]++; taken[v.session.router] > mostOfRouter || len(found.Routes) == mostSurveyed {
-				whole[v.feed()] = false
+				whole[a.feed(v.source)] = false
 				break
 			}
 			number := numbers.Next()
 			r := routes[number]
-			r.From, r.Accepted, r.Early = v.feed(), v.accepted, early(v.source)
+			r.From, r.Accepted, r.Early = a.feed(v.source), v.accepted, early(v.source)
 			found.Routes = append(found.Routes, r)
 			unusual.Remove(number)
 		}

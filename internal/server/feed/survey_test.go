@@ -30,6 +30,75 @@ func survey(f *Feeds, now time.Time) (routes []string, found *asn.Findings) {
 	return routes, found
 }
 
+func routersAndPeers(feeds []asn.Feed) (names []string) {
+	for _, f := range feeds {
+		names = append(names, fmt.Sprintf("{%v %v}", f.Router, f.Peer))
+	}
+	return names
+}
+
+func TestOnlyTheTableThatHadARouteShowsThatItHasGone(t *testing.T) {
+	router, prefix := ip("192.0.2.1"), netip.MustParsePrefix("10.3.0.0/16")
+	neighbour, another := peerKey{address: ip("192.0.2.2")}, peerKey{address: ip("192.0.2.3")}
+	before, after, six := rib{family: unicast4}, rib{family: unicast4, accepted: true}, rib{family: family{2, 1}}
+	for name, c := range map[string]struct {
+		// The other session has one table. It comes once the first has broken, or was up beside it.
+		name        string
+		peer        peerKey
+		table       rib
+		later, shut bool
+		want        asn.Standing
+	}{
+		"the same table again":         {peer: neighbour, table: before, later: true, want: asn.Withdrawn},
+		"the other IP version":         {peer: neighbour, table: six, want: asn.Unseen},
+		"the other IP version, later":  {peer: neighbour, table: six, later: true, want: asn.Unseen},
+		"the routes after policy":      {peer: neighbour, table: after, want: asn.Unseen},
+		"another router at an address": {name: "br2", peer: neighbour, table: before, want: asn.Unseen},
+		"another peer":                 {peer: another, table: before, want: asn.Unseen},
+		"back without the peer":        {peer: another, table: before, later: true, want: asn.PeerDown},
+		"its only peer is shut":        {shut: true, want: asn.PeerDown},
+	} {
+		f, now := unplugged(), time.Now()
+		send := func(from source, prefix netip.Prefix) {
+			f.announced.update(now, from, []reading{{paths: []path{{prefix: prefix}}}}, asn.Ends{Origin: 666}, false)
+		}
+		first, other := f.newSession(router), f.newSession(router)
+		send(source{first, neighbour, before}, prefix)
+		_, found := survey(f, now)
+		if other.name, other.began = c.name, now.Add(-time.Hour); c.later {
+			other.began = now.Add(time.Second)
+		}
+		if first.began = now.Add(-time.Hour); c.shut {
+			f.announced.dropPeer(first, neighbour)
+		} else {
+			f.announced.drop(first)
+			send(source{other, c.peer, c.table}, netip.MustParsePrefix("11.0.0.0/8"))
+		}
+		if _, later := survey(f, now.Add(2*settling)); later.Lacking(found.Routes[0].From, 2*settling) != c.want {
+			t.Errorf("%s: want %d from %+v", name, c.want, later)
+		}
+	}
+}
+
+func TestEndlessPeersCostOnlyTheirRouter(t *testing.T) {
+	for _, goDown := range []bool{false, true} {
+		f, now := unplugged(), time.Now()
+		sound, endless := f.newSession(ip("192.0.2.1")), f.newSession(ip("192.0.2.9"))
+		sound.hear(now, byPath("10.1.0.0/16", 666))
+		for n := range 2 * mostSources {
+			from := source{session: endless, peer: peerKey{address: netip.AddrFrom4([4]byte{11, byte(n >> 16), byte(n >> 8), byte(n)})}}
+			f.announced.update(now, from, []reading{{paths: []path{{prefix: netip.MustParsePrefix("11.0.0.0/8")}}}}, asn.Ends{Origin: 9}, false)
+			if goDown {
+				f.announced.dropPeer(endless, from.peer)
+			}
+		}
+		got, found := survey(f, now.Add(settling))
+		if feeds := len(found.Whole) + len(found.Partial) + len(found.Down); len(got) != 1 || feeds > mostSources {
+			t.Errorf("got %v, and %d feeds", got, feeds)
+		}
+	}
+}
+
 func TestASurveyHasTheUnusualRoutesAndSaysWhichFeedsAreWhole(t *testing.T) {
 	f, now := unplugged(), time.Now()
 	s, broken := f.newSession(ip("192.0.2.1")), f.newSession(ip("192.0.2.9"))
@@ -46,7 +115,7 @@ func TestASurveyHasTheUnusualRoutesAndSaysWhichFeedsAreWhole(t *testing.T) {
 	broken.hear(now, damaged)
 	s.hear(now, byPath("10.2.0.0/16", 5, 7))
 	got, found := survey(f, now.Add(settling))
-	if fmt.Sprint(got, found.Whole, found.Partial) != "[10.3.0.0/16 {666 0} false] [{192.0.2.1 192.0.2.2}] [{192.0.2.9 192.0.2.2}]" {
+	if fmt.Sprint(got, routersAndPeers(found.Whole), routersAndPeers(found.Partial)) != "[10.3.0.0/16 {666 0} false] [{192.0.2.1 192.0.2.2}] [{192.0.2.9 192.0.2.2}]" {
 		t.Error(got, found.Whole, found.Partial)
 	}
 	f.announced.drop(s)

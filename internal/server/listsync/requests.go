@@ -40,7 +40,7 @@ func Origins(path string) (*api.SetOriginsRequest, error) {
 
 // OriginRows returns a table as requests hold it.
 func OriginRows(table *asn.Table) (rows []*api.Origin) {
-	for prefix, origin := range table.All() {
+	for prefix, origin := range table.Rows() {
 		rows = append(rows, &api.Origin{Prefix: prefix.String(), Asn: uint32(origin)})
 	}
 	return rows

@@ -116,9 +116,9 @@ func (c *chooser) eachCut(index int, paths *roaring.Bitmap, visit func(cutoff.Pa
 	return nil
 }
 
-// passing reports whether only a foreign route's alert tracks an address. It may go dark just because that route has ended.
+// passing reports whether only a foreign route's alert tracks an address, or did. It may go dark just because that route has ended.
 func passing(cat *catalog.State, dest route.Addr) bool {
-	return cat.Wanted() != nil && cat.Wanted().Wants(dest).Passing()
+	return cat.IsTarget(dest) || cat.Wanted() != nil && cat.Wanted().Wants(dest).Passing()
 }
 
 // cutPath gives a spell the shown events that report it.

@@ -26,8 +26,31 @@ type filter struct {
 	VPLabels map[string]string
 	// StandIn counts as a part of Prefix at the vantage points that track nothing in that.
 	StandIn *netip.Prefix `cbor:",omitempty"`
+	// Targets is for those of foreign routes.
+	Targets targetUse `cbor:",omitempty"`
 	// standInName spells the target that has joined or replaced the prefix which was asked for. No shard is told it.
 	standInName *string
+}
+
+// targetUse says what a filter makes of the addresses that are probed only for foreign routes.
+type targetUse uint8
+
+// They are no customer's, by label or by origin, unless the question is where the customer's traffic goes.
+const (
+	asNobodys targetUse = iota
+	asVictims
+	onlyTargets
+)
+
+// owner returns the origin and labels under which a destination counts.
+func (f filter) owner(c *catalog.State, dest route.Addr) (route.ASN, map[string]string) {
+	switch {
+	case !c.IsTarget(dest):
+		return c.Origins().Of(dest), c.Labels(dest)
+	case f.Targets == asVictims:
+		return c.Origins().Of(dest), c.VictimLabels(dest)
+	}
+	return 0, c.Labels(dest)
 }
 
 func (a *answer) parseFilter(f *api.PathFilter) (filter, error) {
@@ -42,7 +65,9 @@ func (a *answer) parseFilter(f *api.PathFilter) (filter, error) {
 	return out, nil
 }
 
-func (f filter) anyDest() bool { return !f.Prefix.IsValid() && f.AS == 0 && len(f.Labels) == 0 }
+func (f filter) anyDest() bool {
+	return !f.Prefix.IsValid() && f.AS == 0 && len(f.Labels) == 0 && f.Targets != onlyTargets
+}
 
 func (f filter) empty() bool { return f.VP == "" && len(f.VPLabels) == 0 && f.anyDest() }
 
@@ -59,10 +84,14 @@ func (s *Service) sources(f filter) func(route.VP) bool {
 
 // matches leaves StandIn out, which depends on the vantage point.
 func (f filter) matches(c *catalog.State, dest route.Addr) bool {
-	if f.Prefix.IsValid() && !f.Prefix.Contains(dest.IP()) || f.AS != 0 && c.Origins().Of(dest) != f.AS {
+	switch {
+	case f.Prefix.IsValid() && !f.Prefix.Contains(dest.IP()), f.AS != 0 && c.Origins().Of(dest) != f.AS:
 		return false
+	case !c.IsTarget(dest):
+		return f.Targets != onlyTargets && wire.HasLabels(c.Labels(dest), f.Labels)
 	}
-	return wire.HasLabels(c.Labels(dest), f.Labels)
+	origin, labels := f.owner(c, dest)
+	return cmp.Or(f.AS, origin) == origin && wire.HasLabels(labels, f.Labels)
 }
 
 // destSet is the destinations that a filter lets through. Nil stands for all.

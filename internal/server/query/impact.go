@@ -48,6 +48,7 @@ func (s *Service) Crossing(ctx context.Context, place border.Place, at func(*api
 	if err = cmp.Or(errTop, err); err != nil {
 		return nil, err
 	}
+	f.Targets = asVictims
 	done, err := a.roomToRank(math.MaxInt)
 	if err != nil {
 		return nil, err

@@ -73,10 +73,10 @@ func (r *read) matchingEverywhere(f filter) (destSet, error) {
 	if f.anyDest() {
 		return destSet{}, nil
 	}
-	if f.AS == 0 && len(f.Labels) == 0 {
+	if f.AS == 0 && len(f.Labels) == 0 && f.Targets != onlyTargets {
 		return r.within(f.Prefix)
 	}
-	key, now := matchKey{filter: sha256.Sum256(fmt.Appendf(nil, "%v %d %q", f.Prefix, f.AS, f.Labels))}, matches{dests: roaring.New()}
+	key, now := matchKey{filter: sha256.Sum256(fmt.Appendf(nil, "%v %d %q %d", f.Prefix, f.AS, f.Labels, f.Targets))}, matches{dests: roaring.New()}
 	if err := r.hold(func(s *shard.State) error {
 		key.numbering = weak.Make(s.Table())
 		return nil

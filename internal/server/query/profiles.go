@@ -54,10 +54,11 @@ func (p *profiles) read(c *catalog.State, f filter, dest route.Addr) profile {
 		return profile{}
 	}
 	var k kind
-	if as := c.Origins().Of(dest); as != 0 {
+	as, labels := f.owner(c, dest)
+	if as != 0 {
 		k.origin = "AS" + strconv.Itoa(int(as))
 	}
-	for key, value := range c.Labels(dest) {
+	for key, value := range labels {
 		if key != catalog.WeightLabel {
 			k.labels = append(k.labels, key+"="+value)
 		}

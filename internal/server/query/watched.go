@@ -142,8 +142,9 @@ func (a *answer) watchedUpTo(c choice) (*api.Watched, error) {
 func notAfter(until, now route.Time) route.Time { return min(cmp.Or(until, now), now) }
 
 var watchedOp = newOp("watched", func(r *read, q *watchedQuestion) (*[]watchedVP, error) {
-	dests, err := r.matching(q.Filter)
-	if err != nil {
+	dests, errDests := r.matching(q.Filter)
+	targets, err := r.matchingEverywhere(filter{Targets: onlyTargets})
+	if err = cmp.Or(errDests, err); err != nil {
 		return nil, err
 	}
 	var res []watchedVP
@@ -158,6 +159,10 @@ var watchedOp = newOp("watched", func(r *read, q *watchedQuestion) (*[]watchedVP
 			vp := s.VPs()[index]
 			record := s.Watched(vp, max(r.store.Judged(r.index), q.Until))
 			if paths := dests.at(vp).narrow(roaring.Or(vp.Routes.Tracked(), record.Paths.TrackedAfter(q.Since))); !paths.IsEmpty() && from(vp.Name) {
+				// Nobody meant to watch a foreign route's target all along, unless the question is about those alone.
+				if paths.AndCardinality(targets.Bitmap) < paths.GetCardinality() {
+					paths.AndNot(targets.Bitmap)
+				}
 				its := watchedVP{Name: vp.Name, Paths: paths.GetCardinality(), Losses: record.Losses(q.Since, q.Until, paths, s.Excluded())}
 				if q.Checks {
 					its.Checks = readChecks(vp, s.Table(), inventory, paths, max(checksRead/(hi-lo), fewestChecksRead), q.Since, q.end())
