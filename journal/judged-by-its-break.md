@@ -35,7 +35,7 @@ A **place** is a round's cause, with what 64 of its paths did: the hops that the
 
 The two errors differ in cost. Taking a path from its event wrongly gives a second page, and excusing it wrongly gives none. So both need evidence, and "perhaps" does neither.
 
-Time is left in two places, as evidence of cause. A fault cannot have cut off a path that was dark long before it. And a trace from before the others found their way round may only have been waiting for it, so a later one is asked for.
+Time is left only as evidence of cause. A fault cannot have cut off a path that was dark long before it, or that got through well after it began. And a trace from before the others found their way round may only have been waiting for it, so a later one is asked for.
 
 An alert's **claim** names links by their far ends, and routers by the inventory. A refusal for want of a route names no link, since one router refuses for every customer. It goes by the network whose routes are lost.
 
@@ -51,6 +51,18 @@ An alert's **claim** names links by their far ends, and routers by the inventory
 | Count a round's path as rerouted unless its new route is shorter than its old | Built. An outage that a second event inherited passed for a reroute, and paged twice |
 
 `TestEachFaultPagesOnceAtItsOwnPlaceWhateverGoesOnBesideIt` draws 80 stories. It found two more faults in the first version: refusals of two customers added up at their router though the event was known to be at only one, and a window on an unlisted address excused the lost routes of that router's customers.
+
+## Against the judge of pages
+
+[The judge](../internal/lab/paging) then played its first 60 stories. Four missed a page, and each was an event with two causes, in which most paths were cut off by the second.
+
+| Wrong guess | Now |
+|---|---|
+| A round is a reroute if most of its paths get through | One traced way round its cause is enough |
+| A trace that passes a guessed place may still be its doing | It is elsewhere, unless the guess explains under half of the round's paths |
+| A round's suspects are all rivals for its place | The hops that paths went round replace them, since the suspects may be the second cause's |
+| A path that turns off before its break has a way round | Not if it stops at the cause's router. That took a black hole's own minutes from it |
+| A window on the link out of the refusing router excuses a lost route | Only if that link leads into the destination's network. A drain that had not begun would have hidden every lost route |
 
 ## What it costs
 

@@ -34,7 +34,7 @@ func (r Round) Spare(s Sample, elsewhere Elsewhere) {
 			if t.Last.Stop.Broken() && test(t.Last) {
 				some[i].spared = test
 			} else if since[&some[i]] = test; len(t.Stays) > 0 && !m.added {
-				if traced[name] = true; test(t.Stays[len(t.Stays)-1].Route) {
+				if traced[name] = true; slices.ContainsFunc(t.Stays, func(s route.Stay) bool { return test(s.Route) }) {
 					spared[name], apart = true, append(apart, &some[i])
 				}
 			}

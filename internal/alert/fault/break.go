@@ -143,30 +143,30 @@ func (b Break) placesOf(c *api.Cause) []alert.Place {
 	return append(b.t.PlacesOf(c), b.t.NetworksOf(c)...)
 }
 
-// Places returns those at which work explains it with no other evidence: the break itself and, for a lost route, the way into
-// the destination's own network. Routers find a way round work anywhere else.
-func (b Break) Places() []alert.Place {
-	places, origin := b.placesOf(b.Cause()), b.t.Origins.Of(b.dest)
-	if b.Unrouted() {
-		b.eachAhead(func(link *api.Cause, owner route.ASN) {
-			if owner == origin && origin != 0 {
-				// An address that the inventory lacks may be in a window for the link into its router.
-				unlisted := func(p alert.Place) bool { return p.RouterOnly && !b.t.Inventory.Listed(p.Addr) }
-				places = append(places, slices.DeleteFunc(b.t.PlacesOf(link), unlisted)...)
-			}
-		})
+// Entry returns the way into the destination's own network, if its route is lost. Routers find a way round work anywhere else.
+func (b Break) Entry() (places []alert.Place) {
+	origin, first := b.t.Origins.Of(b.dest), b.short.Stop == route.Unreachable && !b.astray
+	if !b.Unrouted() || origin == 0 {
+		return nil
 	}
-	if b.Unrouted() || len(b.Ahead()) == 0 && !b.Barred() {
-		places = append(places, alert.Place{Addr: b.dest, AS: uint32(origin)})
-	}
+	b.eachAhead(func(link *api.Cause, owner route.ASN) {
+		// That network's first router may answer from an address of the one that refuses.
+		after, _ := route.ParseAddr(link.GetHopAfter())
+		if owner == origin || first && b.t.Origins.Of(after) == origin {
+			// An address that the inventory lacks may be in a window for the link into its router.
+			unlisted := func(p alert.Place) bool { return p.RouterOnly && !b.t.Inventory.Listed(p.Addr) }
+			places = append(places, slices.DeleteFunc(b.t.PlacesOf(link), unlisted)...)
+		}
+		first = false
+	})
 	return places
 }
 
-// Nearby adds the link out of a router that refuses packets. Work there explains it unless that router has a way round.
-func (b Break) Nearby() []alert.Place {
-	places := b.Places()
-	if ahead := b.Ahead(); b.Unrouted() && !b.astray && b.short.Stop == route.Unreachable {
-		places = append(places, b.t.PlacesOf(b.link(b.last(), ahead[0]))...)
+// Places returns those at which work explains it with no other evidence.
+func (b Break) Places() []alert.Place {
+	places := append(b.placesOf(b.Cause()), b.Entry()...)
+	if b.Unrouted() || len(b.Ahead()) == 0 && !b.Barred() {
+		places = append(places, alert.Place{Addr: b.dest, AS: uint32(b.t.Origins.Of(b.dest))})
 	}
 	return places
 }

@@ -95,7 +95,7 @@ func (p *Place) follow(paths []*api.Path) (cut []Break) {
 		was, is, guessed := host.HopsOf(path.GetOldRoute()), host.HopsOf(path.GetNewRoute()), path.GetNewRoute().GetPredicted()
 		dest, _ := route.ParseAddr(path.GetDestination()) // the server has just spelt it
 		b, short := BreakOf(p.t, dest, was, is), route.ReachOf(was, is) == route.Short
-		if short && !b.around {
+		if short && (!b.around || p.routers.among(p.ends)(is.Last())) {
 			cut = append(cut, b)
 			continue
 		}
@@ -127,7 +127,12 @@ func (p *Place) follow(paths []*api.Path) (cut []Break) {
 }
 
 // Refine places a break anew, with the addresses that the round's paths have shown to be one router's.
-func (p *Place) Refine(b Break) Break { return b.by(p.routers) }
+func (p *Place) Refine(b Break) Break {
+	if known := b.by(p.routers); known.kept >= b.kept {
+		return known
+	}
+	return b
+}
 
 // Judge sets a break against the place, given when it was first traced. If that goes by other paths' way round,
 // it also says since when they have had one: an earlier trace may only have been waiting for it.
@@ -142,6 +147,8 @@ func (p *Place) Judge(b Break, from route.Time) (Verdict, route.Time) {
 	case v == Elsewhere && p.astray && !b.Barred() && !b.around:
 		return Perhaps, 0
 	case v == Perhaps && p.reroute && from < p.began.Add(-converging): // it was cut off while the others had no reason to move
+		return Elsewhere, 0
+	case v == Perhaps && len(p.ends) > 0 && !b.Unrouted() && b.through > p.began.Add(converging): // it got past the fault, and no route is slow to go
 		return Elsewhere, 0
 	case v == Beside && from > since.Add(converging):
 		return Elsewhere, since
@@ -209,7 +216,7 @@ func (p *Place) on(r route.Route) (ttl int, found Verdict) {
 func (p *Place) judgePast(b Break, ttl int, found Verdict) Verdict {
 	atRouter, beyond := p.link == nil && found == Here, b.kept > ttl
 	switch {
-	case atRouter && !beyond && p.ways.reach(b.usual.At(ttl)) == 0:
+	case atRouter && !beyond && (!p.reroute || p.ways.reach(b.usual.At(ttl)) == 0):
 		return Here
 	case p.reroute, beyond, b.around && found == Here:
 		return Elsewhere
@@ -223,7 +230,7 @@ func (p *Place) judgeApart(b Break) Verdict {
 	switch {
 	case led == Here && b.astray && !p.reroute:
 		return Here
-	case !p.Shows(b.dest) && !(p.reroute && b.around):
+	case !p.Shows(b.dest) && (!p.reroute || !b.around):
 		return Perhaps
 	case p.reroute, len(p.link) > 0 && b.through > p.began, p.cause.GetSure() && len(p.link) > 0 && p.t.Knows(p.link[0]):
 		return Elsewhere

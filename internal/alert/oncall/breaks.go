@@ -14,6 +14,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/event"
 )
 
 // A path that is cut off is judged by where it breaks. An event speaks for it only if the event's fault may be there.
@@ -25,6 +26,7 @@ func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
 	if e != nil {
 		b = r.placeOf(e).Refine(b)
 	}
+	b = r.onUsualWay(b)
 	c := r.named(p, b)
 	for e != nil {
 		var since route.Time
@@ -42,17 +44,32 @@ func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
 		c.Blamed = r.blamed(e.GetCause(), c)
 		c.Ripe = r.cfg.Ripe(e, r.now.Std()) && p.Traced > wire.Time(e.GetClosedAt())
 	} else {
-		places := b.Nearby
-		if c.Since != 0 {
-			places = b.Places
-		}
-		c.Quiet = !b.Concerns(r.rule) || r.allowed(c, places, r.now) || c.From < r.from
+		c.Quiet = !b.Concerns(r.rule) || r.allowed(c, b.Places, r.now) || c.From < r.from
 		c.Ripe = r.now.Sub(p.From) >= r.cfg.Waits()+eventAwaited
 	}
 	if c.Ripe && r.confirmed(c) {
 		c.Sure = float64(p.Paths)
 	}
 	return c
+}
+
+// onUsualWay asks the largest of the latest events whether a break that seems astray is at a usual router, by another of its ports.
+func (l *looking) onUsualWay(b fault.Break) fault.Break {
+	const most = 4
+	if !b.Astray() {
+		return b
+	}
+	events, _ := remember(l, question{topic: latestEvents}, youngEvery, func() ([]*api.Event, error) { // without them it stays astray
+		all, err := l.AllEvents(l.ctx, &api.ListEventsRequest{Since: wire.Stamp(l.now.Add(-event.SettleAfter)), NoBackground: true})
+		slices.SortStableFunc(all, func(a, b *api.Event) int { return cmp.Compare(b.GetTally().GetReported(), a.GetTally().GetReported()) })
+		return all[:min(len(all), most)], err
+	})
+	for _, e := range events {
+		if known := l.placeOf(e).Refine(b); !known.Astray() {
+			return known
+		}
+	}
+	return b
 }
 
 // eventOf also reads an event that is too old or small to matter to the rule, since it may be told of for a path that it reports.
@@ -150,7 +167,7 @@ func (r *ruling) quietIn(e *api.Event, verdict fault.Verdict, c outage.Cut, b fa
 	case b.Barred():
 		return !b.Concerns(r.rule) || r.allowed(c, b.Places, ended)
 	case verdict == fault.Here, len(c.Way.Hops) == 0, e.GetCause() != nil && !r.placeOf(e).Shows(c.Dest):
-		return !concerns || r.excused(e)
+		return !concerns || r.excused(e) || r.allowed(c, b.Entry, ended)
 	default:
 		return !concerns && !b.Concerns(r.rule) || r.excused(e) && r.allowed(c, b.Reach, ended) || r.allowed(c, b.Places, ended)
 	}

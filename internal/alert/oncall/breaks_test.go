@@ -224,3 +224,31 @@ func TestARoundIsSparedTheOutagesElsewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterThatDropsReroutedPathsIsStillTheirPlace(t *testing.T) {
+	s := newScene(t, cut)
+	dark := s.way(2, 7, 66, 70)
+	dark.Stop = api.Stop_STOP_DARK
+	s.move("ams", 10, s.way(2, 6, 66, 70, 99), dark)
+	s.move("ams", 1, s.way(2, 6, 66, 70, 99), s.way(2, 7, 66, 70, 99))
+	s.event.Cause = causeOf("ROUTER r70")
+	s.run(time.Minute)
+	if summary := s.expect("opened")[0].GetSummary(); !strings.HasPrefix(summary, "Event 1: 10 of 11 paths unreachable") {
+		t.Error(summary)
+	}
+}
+
+func TestAWindowOnACustomersPortExcusesItsLostRoutesWithNoEvent(t *testing.T) {
+	for customer, want := range map[int]string{0: "", 1: "opened"} {
+		s := story{}.stage(t)
+		if err := s.plan(&api.Window{Hops: wayTo(0, 0, 0)[3:4], AllowUnreachable: true}); err != nil {
+			t.Fatal(err)
+		}
+		for i, p := range s.vanish(3, 2) {
+			way := wayTo(customer, i, 0)
+			p.Destination, p.OldRoute.Hops, p.NewRoute.Hops, p.NewRoute.Stop = way[5], way, way[:1], api.Stop_STOP_UNREACHABLE
+		}
+		s.run(time.Minute)
+		s.expect(want)
+	}
+}

@@ -83,6 +83,7 @@ const (
 	tollOfRound
 	pathsOfPlace
 	wholeEvent
+	latestEvents
 	drawOfRound
 	shiftsOfPaths
 	scopeOfHops
