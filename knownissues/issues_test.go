@@ -46,6 +46,7 @@ var issues = map[string]show{
 	"partial-repair-new-event":   goTest("internal/plan", "TestThePathsThatAPartialRepairLeavesAwayAreNoNewEvent"),
 	"new-leader-gives-no-orders": goTest("internal/plan", "TestANewLeadersFirstDecisionDoesNotWaitForALargeAtlas"),
 	"rehashed-flows-missed":      goTest("internal/plan", "TestRehashedFlowsAreAlwaysFound"),
+	"reroute-keeps-large-outage": goTest("internal/alert/oncall", "TestARerouteIsSparedAnOutageElsewhereOfMostOfItsPaths"),
 	"small-failure-unseen":       goTest("internal/plan", "TestASmallFailureOnALargeOpenEventsPathsIsShown"),
 	"slow-link-blamed-early":     goTest("internal/quality", "TestFewProbesBlameNoHealthyLink"),
 
