@@ -202,22 +202,19 @@ func TestAReplacedServerEndsItsStreamsAndClientsGoToTheLiveCluster(t *testing.T)
 	}
 }
 
+// A restored cluster calls each second, and its call may take another.
 func TestASurvivorTakesNoWriteAsItStarts(t *testing.T) {
 	t.Parallel()
 	old := servertest.Start(t, 3, server.Config{Shards: 1})
-	backup := backupOf(t, old)
 	for i := range old.Addresses {
 		old.Stop(i)
 	}
-	newIdleProber(restoredFrom(t, backup), "vp", 1, 0).callUntil(t, "a lease", func() bool { return true })
 	started := time.Now()
 	for i := range old.Addresses {
 		old.Run(i)
 	}
-	// On a starved machine the call that would have told it may come later still.
-	_, err := api.NewChangewatchClient(link.New(nil, nil), "http://"+old.Addresses[0]).SetPaused(t.Context(), &api.SetPausedRequest{})
-	if took := time.Since(started); err == nil && took < 2*time.Second {
-		t.Errorf("it took one after %v", took)
+	if awaitWrites(t, old); time.Since(started) < 2*time.Second {
+		t.Errorf("it took one after %v", time.Since(started))
 	}
 }
 
