@@ -32,8 +32,8 @@ But then a restart of the live cluster, or a cut of 10 s, let servers that *knew
 
 So a server that has a quorum, and has counted its probers at every shard's leader, now notes the verdict in the file `replaced`, and only an operator deletes that. A verdict that rests on less still lapses. A server without a quorum can take no writes anyway.
 
-An old server that started took writes until the next call. Calls now begin each second, where a silent address used to make that two. And a leader acknowledges nothing in its first 2 s.
-A lone server and a new cluster already listened for that long, and a server that rejoins a working cluster does not lead so soon. So only a restart of a whole cluster pays, with about a second.
+An old cluster that started could take writes until the next call. Calls now begin each second, where a silent address used to make that two. Servers that start together listen for 2 s before they elect anyone, so they are told in time.
+We also built a wait of 2 s before a leader's first acknowledgement. Its test passed without it in 15 runs of 15, which is how we found that the listening already does that. It was taken out.
 
 ## When both have probers
 

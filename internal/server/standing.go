@@ -76,10 +76,7 @@ func (s *Server) byStanding(next http.Handler) http.Handler {
 }
 
 // mayAcknowledge is a leader's own check, since the server that passed a call on may not have been told.
-// Nor may one that has only just started.
-func (s *Server) mayAcknowledge(ctx context.Context) error {
-	return cmp.Or(holdWhile(ctx, func() bool { return !s.succession.Listened() }), s.refusalBeyond(succession.Copy))
-}
+func (s *Server) mayAcknowledge(context.Context) error { return s.refusalBeyond(succession.Copy) }
 
 // stillStanding judges each answer as it leaves, which ends the streams that were open.
 type stillStanding struct{ *Server }

@@ -10,4 +10,4 @@ The guard for a rolled-back server had the same gap.
 
 **Fix.** [One table says what is still served](../acknowledgements.md#what-a-server-that-is-not-live-serves), and all else is refused: as a request comes, before a write is logged, and as each answer or message leaves.
 
-**Tests.** `TestAReplacedServerEndsItsStreamsAndClientsGoToTheLiveCluster` calls every method of both services. `TestSurvivorsServeNothingOnceTheyAreReplaced` and `TestASurvivorTakesNoWriteAsItStarts` have restarts.
+**Tests.** `TestAReplacedServerEndsItsStreamsAndClientsGoToTheLiveCluster` calls every method of both services. `TestSurvivorsServeNothingOnceTheyAreReplaced` has restarts, and `TestCallsBeginEachSecondThoughAnAddressIsSilent` the pace that tells a starting server in time.

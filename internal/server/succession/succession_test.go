@@ -228,14 +228,18 @@ func TestARestoreIsACopyBesideAnyClusterWithItsKeyAtTheOldAddress(t *testing.T) 
 	})
 }
 
-func TestTheTimeToOpenADiskDoesNotCountAsListening(t *testing.T) {
+func TestCallsBeginEachSecondThoughAnAddressIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := (&world{servers: map[string]*Watch{}}).add(old("a", true, "a"))
-		time.Sleep(time.Minute)
-		s.Run(t.Context())
-		early := s.Listened()
-		if time.Sleep(listenFor); early || !s.Listened() {
-			t.Errorf("it has listened at once: %v, and later: %v", early, s.Listened())
+		var calls atomic.Int64
+		s := (&world{servers: map[string]*Watch{}}).add(restored(true, 0))
+		s.Call = func(ctx context.Context, _ string, _ *Call) (*Reply, error) {
+			calls.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		go s.Run(t.Context())
+		if time.Sleep(10*callEvery - poll); calls.Load() != 20 {
+			t.Errorf("two addresses had %d calls in 10 s", calls.Load())
 		}
 	})
 }
