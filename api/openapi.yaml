@@ -4329,6 +4329,27 @@ components:
           description: That of leaving by it.
       title: TopologyEnd
       additionalProperties: false
+    changewatch.v1.TopologyLane:
+      type: object
+      properties:
+        area:
+          type: string
+          title: area
+          description: '"L1", "L2", or an OSPF area such as "0.0.0.0". One that may have only a default route out ends in " stub".'
+        ipv6:
+          type: boolean
+          title: ipv6
+          description: It is in IPv6's own topology. If no link is, IPv6 goes by the standard one.
+        a_metric:
+          type: integer
+          title: a_metric
+          description: Those of leaving by each end.
+        b_metric:
+          type: integer
+          title: b_metric
+      title: TopologyLane
+      additionalProperties: false
+      description: TopologyLane is a link's place in one area or level.
     changewatch.v1.TopologyLink:
       type: object
       properties:
@@ -4338,6 +4359,12 @@ components:
         b:
           title: b
           $ref: '#/components/schemas/changewatch.v1.TopologyEnd'
+        lanes:
+          type: array
+          items:
+            $ref: '#/components/schemas/changewatch.v1.TopologyLane'
+          title: lanes
+          description: Up to eight. With none, it serves every area and both IP versions, by its ends' metrics.
       title: TopologyLink
       additionalProperties: false
     changewatch.v1.TopologyRouter:
@@ -4361,6 +4388,14 @@ components:
           type: boolean
           title: no_transit
           description: No path may cross it, as with IS-IS's overload bit.
+        area:
+          type: string
+          title: area
+          description: The OSPF area that has its addresses. Empty if it may be any in which it has links.
+        no_ipv6_transit:
+          type: boolean
+          title: no_ipv6_transit
+          description: The same as no_transit, for IPv6's own topology.
       title: TopologyRouter
       additionalProperties: false
     changewatch.v1.TraceRequest:

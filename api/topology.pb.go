@@ -95,7 +95,11 @@ type TopologyRouter struct {
 	// Up to eight that are on none of its links.
 	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// No path may cross it, as with IS-IS's overload bit.
-	NoTransit     bool `protobuf:"varint,4,opt,name=no_transit,json=noTransit,proto3" json:"no_transit,omitempty"`
+	NoTransit bool `protobuf:"varint,4,opt,name=no_transit,json=noTransit,proto3" json:"no_transit,omitempty"`
+	// The OSPF area that has its addresses. Empty if it may be any in which it has links.
+	Area string `protobuf:"bytes,5,opt,name=area,proto3" json:"area,omitempty"`
+	// The same as no_transit, for IPv6's own topology.
+	NoIpv6Transit bool `protobuf:"varint,6,opt,name=no_ipv6_transit,json=noIpv6Transit,proto3" json:"no_ipv6_transit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,10 +162,26 @@ func (x *TopologyRouter) GetNoTransit() bool {
 	return false
 }
 
+func (x *TopologyRouter) GetArea() string {
+	if x != nil {
+		return x.Area
+	}
+	return ""
+}
+
+func (x *TopologyRouter) GetNoIpv6Transit() bool {
+	if x != nil {
+		return x.NoIpv6Transit
+	}
+	return false
+}
+
 type TopologyLink struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	A             *TopologyEnd           `protobuf:"bytes,1,opt,name=a,proto3" json:"a,omitempty"`
-	B             *TopologyEnd           `protobuf:"bytes,2,opt,name=b,proto3" json:"b,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	A     *TopologyEnd           `protobuf:"bytes,1,opt,name=a,proto3" json:"a,omitempty"`
+	B     *TopologyEnd           `protobuf:"bytes,2,opt,name=b,proto3" json:"b,omitempty"`
+	// Up to eight. With none, it serves every area and both IP versions, by its ends' metrics.
+	Lanes         []*TopologyLane `protobuf:"bytes,3,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +230,85 @@ func (x *TopologyLink) GetB() *TopologyEnd {
 	return nil
 }
 
+func (x *TopologyLink) GetLanes() []*TopologyLane {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+// TopologyLane is a link's place in one area or level.
+type TopologyLane struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "L1", "L2", or an OSPF area such as "0.0.0.0". One that may have only a default route out ends in " stub".
+	Area string `protobuf:"bytes,1,opt,name=area,proto3" json:"area,omitempty"`
+	// It is in IPv6's own topology. If no link is, IPv6 goes by the standard one.
+	Ipv6 bool `protobuf:"varint,2,opt,name=ipv6,proto3" json:"ipv6,omitempty"`
+	// Those of leaving by each end.
+	AMetric       uint32 `protobuf:"varint,3,opt,name=a_metric,json=aMetric,proto3" json:"a_metric,omitempty"`
+	BMetric       uint32 `protobuf:"varint,4,opt,name=b_metric,json=bMetric,proto3" json:"b_metric,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopologyLane) Reset() {
+	*x = TopologyLane{}
+	mi := &file_changewatch_v1_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopologyLane) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopologyLane) ProtoMessage() {}
+
+func (x *TopologyLane) ProtoReflect() protoreflect.Message {
+	mi := &file_changewatch_v1_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopologyLane.ProtoReflect.Descriptor instead.
+func (*TopologyLane) Descriptor() ([]byte, []int) {
+	return file_changewatch_v1_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TopologyLane) GetArea() string {
+	if x != nil {
+		return x.Area
+	}
+	return ""
+}
+
+func (x *TopologyLane) GetIpv6() bool {
+	if x != nil {
+		return x.Ipv6
+	}
+	return false
+}
+
+func (x *TopologyLane) GetAMetric() uint32 {
+	if x != nil {
+		return x.AMetric
+	}
+	return 0
+}
+
+func (x *TopologyLane) GetBMetric() uint32 {
+	if x != nil {
+		return x.BMetric
+	}
+	return 0
+}
+
 type TopologyEnd struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its router's id.
@@ -224,7 +323,7 @@ type TopologyEnd struct {
 
 func (x *TopologyEnd) Reset() {
 	*x = TopologyEnd{}
-	mi := &file_changewatch_v1_topology_proto_msgTypes[3]
+	mi := &file_changewatch_v1_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +335,7 @@ func (x *TopologyEnd) String() string {
 func (*TopologyEnd) ProtoMessage() {}
 
 func (x *TopologyEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_topology_proto_msgTypes[3]
+	mi := &file_changewatch_v1_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +348,7 @@ func (x *TopologyEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyEnd.ProtoReflect.Descriptor instead.
 func (*TopologyEnd) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_topology_proto_rawDescGZIP(), []int{3}
+	return file_changewatch_v1_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TopologyEnd) GetRouter() string {
@@ -285,7 +384,7 @@ type SetTopologyRequest struct {
 
 func (x *SetTopologyRequest) Reset() {
 	*x = SetTopologyRequest{}
-	mi := &file_changewatch_v1_topology_proto_msgTypes[4]
+	mi := &file_changewatch_v1_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +396,7 @@ func (x *SetTopologyRequest) String() string {
 func (*SetTopologyRequest) ProtoMessage() {}
 
 func (x *SetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_topology_proto_msgTypes[4]
+	mi := &file_changewatch_v1_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +409,7 @@ func (x *SetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*SetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_topology_proto_rawDescGZIP(), []int{4}
+	return file_changewatch_v1_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetTopologyRequest) GetTopology() *Topology {
@@ -335,7 +434,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_changewatch_v1_topology_proto_msgTypes[5]
+	mi := &file_changewatch_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +446,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_topology_proto_msgTypes[5]
+	mi := &file_changewatch_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +459,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_changewatch_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 type GetTopologyResponse struct {
@@ -381,7 +480,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_changewatch_v1_topology_proto_msgTypes[6]
+	mi := &file_changewatch_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +492,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_topology_proto_msgTypes[6]
+	mi := &file_changewatch_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +505,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_topology_proto_rawDescGZIP(), []int{6}
+	return file_changewatch_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetTopologyResponse) GetAsOf() *timestamppb.Timestamp {
@@ -461,7 +560,7 @@ type GoneLink struct {
 
 func (x *GoneLink) Reset() {
 	*x = GoneLink{}
-	mi := &file_changewatch_v1_topology_proto_msgTypes[7]
+	mi := &file_changewatch_v1_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +572,7 @@ func (x *GoneLink) String() string {
 func (*GoneLink) ProtoMessage() {}
 
 func (x *GoneLink) ProtoReflect() protoreflect.Message {
-	mi := &file_changewatch_v1_topology_proto_msgTypes[7]
+	mi := &file_changewatch_v1_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +585,7 @@ func (x *GoneLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoneLink.ProtoReflect.Descriptor instead.
 func (*GoneLink) Descriptor() ([]byte, []int) {
-	return file_changewatch_v1_topology_proto_rawDescGZIP(), []int{7}
+	return file_changewatch_v1_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GoneLink) GetLink() *TopologyLink {
@@ -511,16 +610,24 @@ const file_changewatch_v1_topology_proto_rawDesc = "" +
 	"\bTopology\x128\n" +
 	"\arouters\x18\x01 \x03(\v2\x1e.changewatch.v1.TopologyRouterR\arouters\x122\n" +
 	"\x05links\x18\x02 \x03(\v2\x1c.changewatch.v1.TopologyLinkR\x05links\x12\x14\n" +
-	"\x05areas\x18\x03 \x03(\tR\x05areas\"q\n" +
+	"\x05areas\x18\x03 \x03(\tR\x05areas\"\xad\x01\n" +
 	"\x0eTopologyRouter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
-	"no_transit\x18\x04 \x01(\bR\tnoTransit\"d\n" +
+	"no_transit\x18\x04 \x01(\bR\tnoTransit\x12\x12\n" +
+	"\x04area\x18\x05 \x01(\tR\x04area\x12&\n" +
+	"\x0fno_ipv6_transit\x18\x06 \x01(\bR\rnoIpv6Transit\"\x98\x01\n" +
 	"\fTopologyLink\x12)\n" +
 	"\x01a\x18\x01 \x01(\v2\x1b.changewatch.v1.TopologyEndR\x01a\x12)\n" +
-	"\x01b\x18\x02 \x01(\v2\x1b.changewatch.v1.TopologyEndR\x01b\"W\n" +
+	"\x01b\x18\x02 \x01(\v2\x1b.changewatch.v1.TopologyEndR\x01b\x122\n" +
+	"\x05lanes\x18\x03 \x03(\v2\x1c.changewatch.v1.TopologyLaneR\x05lanes\"l\n" +
+	"\fTopologyLane\x12\x12\n" +
+	"\x04area\x18\x01 \x01(\tR\x04area\x12\x12\n" +
+	"\x04ipv6\x18\x02 \x01(\bR\x04ipv6\x12\x19\n" +
+	"\ba_metric\x18\x03 \x01(\rR\aaMetric\x12\x19\n" +
+	"\bb_metric\x18\x04 \x01(\rR\abMetric\"W\n" +
 	"\vTopologyEnd\x12\x16\n" +
 	"\x06router\x18\x01 \x01(\tR\x06router\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -552,37 +659,39 @@ func file_changewatch_v1_topology_proto_rawDescGZIP() []byte {
 	return file_changewatch_v1_topology_proto_rawDescData
 }
 
-var file_changewatch_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_changewatch_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_changewatch_v1_topology_proto_goTypes = []any{
 	(*Topology)(nil),              // 0: changewatch.v1.Topology
 	(*TopologyRouter)(nil),        // 1: changewatch.v1.TopologyRouter
 	(*TopologyLink)(nil),          // 2: changewatch.v1.TopologyLink
-	(*TopologyEnd)(nil),           // 3: changewatch.v1.TopologyEnd
-	(*SetTopologyRequest)(nil),    // 4: changewatch.v1.SetTopologyRequest
-	(*GetTopologyRequest)(nil),    // 5: changewatch.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),   // 6: changewatch.v1.GetTopologyResponse
-	(*GoneLink)(nil),              // 7: changewatch.v1.GoneLink
-	(*durationpb.Duration)(nil),   // 8: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
+	(*TopologyLane)(nil),          // 3: changewatch.v1.TopologyLane
+	(*TopologyEnd)(nil),           // 4: changewatch.v1.TopologyEnd
+	(*SetTopologyRequest)(nil),    // 5: changewatch.v1.SetTopologyRequest
+	(*GetTopologyRequest)(nil),    // 6: changewatch.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),   // 7: changewatch.v1.GetTopologyResponse
+	(*GoneLink)(nil),              // 8: changewatch.v1.GoneLink
+	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
 }
 var file_changewatch_v1_topology_proto_depIdxs = []int32{
 	1,  // 0: changewatch.v1.Topology.routers:type_name -> changewatch.v1.TopologyRouter
 	2,  // 1: changewatch.v1.Topology.links:type_name -> changewatch.v1.TopologyLink
-	3,  // 2: changewatch.v1.TopologyLink.a:type_name -> changewatch.v1.TopologyEnd
-	3,  // 3: changewatch.v1.TopologyLink.b:type_name -> changewatch.v1.TopologyEnd
-	0,  // 4: changewatch.v1.SetTopologyRequest.topology:type_name -> changewatch.v1.Topology
-	8,  // 5: changewatch.v1.SetTopologyRequest.fresh_for:type_name -> google.protobuf.Duration
-	9,  // 6: changewatch.v1.GetTopologyResponse.as_of:type_name -> google.protobuf.Timestamp
-	0,  // 7: changewatch.v1.GetTopologyResponse.topology:type_name -> changewatch.v1.Topology
-	9,  // 8: changewatch.v1.GetTopologyResponse.heard_at:type_name -> google.protobuf.Timestamp
-	7,  // 9: changewatch.v1.GetTopologyResponse.gone:type_name -> changewatch.v1.GoneLink
-	2,  // 10: changewatch.v1.GoneLink.link:type_name -> changewatch.v1.TopologyLink
-	9,  // 11: changewatch.v1.GoneLink.left_at:type_name -> google.protobuf.Timestamp
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 2: changewatch.v1.TopologyLink.a:type_name -> changewatch.v1.TopologyEnd
+	4,  // 3: changewatch.v1.TopologyLink.b:type_name -> changewatch.v1.TopologyEnd
+	3,  // 4: changewatch.v1.TopologyLink.lanes:type_name -> changewatch.v1.TopologyLane
+	0,  // 5: changewatch.v1.SetTopologyRequest.topology:type_name -> changewatch.v1.Topology
+	9,  // 6: changewatch.v1.SetTopologyRequest.fresh_for:type_name -> google.protobuf.Duration
+	10, // 7: changewatch.v1.GetTopologyResponse.as_of:type_name -> google.protobuf.Timestamp
+	0,  // 8: changewatch.v1.GetTopologyResponse.topology:type_name -> changewatch.v1.Topology
+	10, // 9: changewatch.v1.GetTopologyResponse.heard_at:type_name -> google.protobuf.Timestamp
+	8,  // 10: changewatch.v1.GetTopologyResponse.gone:type_name -> changewatch.v1.GoneLink
+	2,  // 11: changewatch.v1.GoneLink.link:type_name -> changewatch.v1.TopologyLink
+	10, // 12: changewatch.v1.GoneLink.left_at:type_name -> google.protobuf.Timestamp
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_changewatch_v1_topology_proto_init() }
@@ -596,7 +705,7 @@ func file_changewatch_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changewatch_v1_topology_proto_rawDesc), len(file_changewatch_v1_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

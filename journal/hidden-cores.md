@@ -91,7 +91,7 @@ The scorer needs a truth for hidden moves before the feeds can have the topology
 ## What is left
 
 - A change of metric moves hidden paths, and `impact` follows it, but it opens no event.
-- Traffic-engineered tunnels, and OSPF's preference for a way inside one area, are not modelled. Only a visible hop can contradict the inference.
+- Traffic-engineered tunnels are not modelled. [Areas and levels](areas-and-topologies.md) since are, and [lost links are weighed together](hidden-detours.md). Only a visible hop can contradict the inference.
 - A router whose links leave over 4 s apart is several events.
 - If a link drops everything for a while before the IGP notices, its own event lacks the paths that are stored as dark, and calls some others unreachable: 538 of 660 were listed, and 88 called so, in one run, and 492 in another. The outage's event has them all. This is `hidden-link-lacks-dark-paths`, whose test shows only the lack. A fix would count steps and list paths by their routes before the break.
 - An event that ended with a stale topology does not open again when that returns with the link still gone. `topology` lists the link.

@@ -116,7 +116,8 @@ func TestEveryStepOnADetourIsInAnOpenEvent(t *testing.T) {
 			story += fmt.Sprint("\n", down, wait, events)
 			for s := range steps {
 				from, to := whole.routerOf[s.From], whole.routerOf[s.To]
-				was, is := whole.distancesFrom(from)[to], now.distancesFrom(from)[to]
+				_, _, was := whole.tableOf(from, goal{router: to})
+				_, _, is := now.tableOf(from, goal{router: to})
 				if is > was && is != unreachable && whole.way(s).concealed && (wait > doubtedFor && c.holds(s) < 1 || held[s] && c.holds(s) == 0) {
 					t.Fatalf("seed %d: no event has %v, which is on a detour: %s", seed, s, story)
 				}

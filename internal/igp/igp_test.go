@@ -2,6 +2,7 @@ package igp
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/ports"
+	"changewatch.dev/changewatch/internal/store/codec"
 	"changewatch.dev/changewatch/internal/store/event"
 )
 
@@ -330,5 +332,18 @@ func BenchmarkLargestTopology(b *testing.B) {
 		m := mapOf(t)
 		spot, _ := m.Named("0")
 		m.Crossings(steps, spot)
+	}
+}
+
+func TestTheLastReleaseReadsARecordWithLanes(t *testing.T) {
+	r := must(Record{Topology: topology(core)}.With(topology("ap aq py qy yz ax=30"), Dump, start, start))
+	r.Links[0].Lanes, r.Gone[0].Link.Lanes, r.Routers[0].Area = []Lane{{Area: Level1}}, []Lane{{Area: Level2, Six: true}}, Level1
+	var again Record
+	var old struct {
+		Links [][2][3]any `cbor:"2,keyasint"`
+	}
+	data := must(codec.Marshal(r))
+	if codec.Unmarshal(data, &again) != nil || !reflect.DeepEqual(again, r) || codec.Unmarshal(data, &old) != nil || len(old.Links) != len(r.Links) {
+		t.Errorf("it is read as %v, and was as %v", again, old)
 	}
 }

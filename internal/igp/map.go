@@ -29,6 +29,9 @@ type Map struct {
 	// named has routers by ID and name, in lower case.
 	named map[string]int
 	hops  []route.Addr
+	// standard and six say which topologies have lanes, and areas has those lanes' areas.
+	standard, six bool
+	areas         map[string]bool
 	// since is the time from which links that have left still count.
 	since route.Time
 	*memo
@@ -43,7 +46,8 @@ type router struct {
 // arc is one direction of a link.
 type arc struct {
 	from, to int
-	metric   int64
+	// lanes is never empty.
+	lanes []lane
 	// port is the address at which it arrives, or Silent.
 	port route.Addr
 	left route.Time
@@ -56,7 +60,7 @@ const never = route.Time(math.MaxInt64)
 
 // NewMap keeps the record.
 func NewMap(r Record, inv ports.Inventory) *Map {
-	m := &Map{Record: r, arriving: map[route.Addr][]int{}, tunnels: map[route.Addr]bool{}, named: map[string]int{}, since: never, memo: &memo{}}
+	m := &Map{Record: r, arriving: map[route.Addr][]int{}, tunnels: map[route.Addr]bool{}, named: map[string]int{}, areas: map[string]bool{}, since: never, memo: &memo{}}
 	index := map[string]int{}
 	add := func(r Router) int {
 		if _, known := index[r.ID]; !known {
@@ -65,8 +69,8 @@ func NewMap(r Record, inv ports.Inventory) *Map {
 		return index[r.ID]
 	}
 	join := func(l Link, left route.Time) {
-		for _, ends := range [...][2]End{{l.A, l.B}, {l.B, l.A}} {
-			a := arc{add(Router{ID: ends[0].Router}), add(Router{ID: ends[1].Router}), max(int64(ends[0].Metric), 1), ends[1].Addr, left}
+		for side, ends := range [...][2]End{{l.A, l.B}, {l.B, l.A}} {
+			a := arc{add(Router{ID: ends[0].Router}), add(Router{ID: ends[1].Router}), m.lanesOf(l, side, ends[0].Metric), ends[1].Addr, left}
 			m.routers[a.from].out, m.routers[a.to].in = append(m.routers[a.from].out, len(m.arcs)), append(m.routers[a.to].in, len(m.arcs))
 			if a.port.Answers() {
 				m.arriving[a.port] = append(m.arriving[a.port], len(m.arcs))
@@ -174,12 +178,7 @@ func (m *Map) readPort(inv ports.Inventory, addr route.Addr) {
 	}
 }
 
-func (m *Map) link(arc int) Link {
-	if i := arc/2 - len(m.Links); i >= 0 {
-		return m.Gone[i].Link
-	}
-	return m.Links[arc/2]
-}
+func (m *Map) link(arc int) Link { return *m.Record.link(arc / 2) }
 
 // given reports whether the topology itself has the address at which an arc arrives.
 func (m *Map) given(arc int) bool {
@@ -235,7 +234,15 @@ func (m *Map) At(hops []route.Addr) Spot {
 func (m *Map) Checksum(spot Spot) (sum uint32) {
 	for i := range spot {
 		if a := m.arcs[i]; a.left == never {
-			sum += crc32.ChecksumIEEE(fmt.Append(nil, m.link(i), m.routers[a.from].NoTransit, m.routers[a.to].NoTransit))
+			// Windows store it, so it stays as release 0.5.0 had it unless lanes or roles say more.
+			l, from, to := m.link(i), &m.routers[a.from], &m.routers[a.to]
+			text := fmt.Appendf(nil, "{{} %v %v} %t %t", l.A, l.B, from.NoTransit, to.NoTransit)
+			for _, n := range l.Lanes {
+				if n.Six || n.Metrics != [2]uint32{l.A.Metric, l.B.Metric} {
+					text = fmt.Append(text, n, from.NoTransit6, to.NoTransit6)
+				}
+			}
+			sum += crc32.ChecksumIEEE(text)
 		}
 	}
 	return sum

@@ -12,11 +12,11 @@ import (
 // mostGone is how many departures are remembered.
 const mostGone = 1000
 
-// Record is the topology as it is stored, with the links that have left it and are not back.
+// Record is the topology, with the links that have left it and are not back.
 type Record struct {
 	Topology
 	// Gone is oldest first.
-	Gone []Departure `cbor:"3,keyasint,omitempty"`
+	Gone []Departure
 }
 
 // Departure is a link that left between two times.
@@ -104,7 +104,7 @@ func surplus(links, others []Link) (more []Link) {
 	for key, ours := range byPair(links) {
 		rest := theirs[key]
 		if n := len(ours) - len(rest); n > 0 {
-			for _, same := range []func(Link, Link) bool{func(a, b Link) bool { return a == b }, Link.mayBe} {
+			for _, same := range []func(Link, Link) bool{func(a, b Link) bool { return a.compare(b) == 0 }, Link.mayBe} {
 				ours = slices.DeleteFunc(ours, func(l Link) bool {
 					i := slices.IndexFunc(rest, func(o Link) bool { return same(l, o) })
 					if i >= 0 {

@@ -14,7 +14,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// The limits keep a topology within about 2 MiB, which is logged whenever it changes.
+// The limits keep a topology within a few MiB, which is logged whenever it changes.
 const (
 	MostRouters, MostLinks = 5_000, 20_000
 	// MostAddrs are kept of a router, besides those on its links.
@@ -23,6 +23,8 @@ const (
 	mostParallel = 64
 	longestName  = 64
 	mostAreas    = 1000
+	// mostLanes are two levels of two topologies, twice over.
+	mostLanes = 8
 )
 
 // ErrTooLarge refuses a topology.
@@ -36,6 +38,16 @@ type Router struct {
 	Addrs []route.Addr
 	// NoTransit is IS-IS's overload bit.
 	NoTransit bool
+	// Role is stored by Record.
+	Role `cbor:"-"`
+}
+
+// Role is what a router is in areas, and in IPv6's own topology.
+type Role struct {
+	// Area is the one that has its addresses, if that is known.
+	Area string `cbor:"1,keyasint,omitempty"`
+	// NoTransit6 is the overload bit of IPv6's own topology.
+	NoTransit6 bool `cbor:"2,keyasint,omitempty"`
 }
 
 // End is a router's side of a link. Its address may be Silent, and its metric is that of leaving by it.
@@ -50,6 +62,29 @@ type End struct {
 type Link struct {
 	_    struct{} `cbor:",toarray"`
 	A, B End
+	// Lanes are stored by Record. A link with none serves every area and both IP versions, by its ends' metrics.
+	Lanes []Lane `cbor:"-"`
+}
+
+// The areas that the protocols treat apart. Any other is OSPF's, and ends in Stub if its routers may have only a default route out.
+const Backbone, Level1, Level2, Stub = "0.0.0.0", "L1", "L2", " stub"
+
+// Lane is a link's place in one area or level.
+type Lane struct {
+	_    struct{} `cbor:",toarray"`
+	Area string
+	// Six says that it is in IPv6's own topology, and not the standard one.
+	Six bool
+	// Metrics are those of leaving by A and by B.
+	Metrics [2]uint32
+}
+
+func (l Link) reversed() Link {
+	l.A, l.B, l.Lanes = l.B, l.A, slices.Clone(l.Lanes)
+	for i := range l.Lanes {
+		slices.Reverse(l.Lanes[i].Metrics[:])
+	}
+	return l
 }
 
 // pair is the two routers of a link.
@@ -71,7 +106,7 @@ func (l Link) compare(o Link) int {
 type Topology struct {
 	Routers []Router `cbor:"1,keyasint"`
 	Links   []Link   `cbor:"2,keyasint"`
-	// Areas are those of OSPF that it was read from, if its source tells. Key 3 is a Record's.
+	// Areas are those of OSPF that it was read from, if its source tells. Keys 3, 5 and 6 are a Record's.
 	Areas []string `cbor:"4,keyasint,omitempty"`
 }
 
@@ -91,8 +126,8 @@ func New(routers []Router, links []Link, areas ...string) (Topology, error) {
 		r := &routers[i]
 		slices.SortFunc(r.Addrs, route.Addr.Compare)
 		switch r.Addrs = slices.Compact(r.Addrs); {
-		case r.ID == "" || !printable(r.ID) || !printable(r.Name):
-			return Topology{}, fmt.Errorf("router %.80q: it needs an id, and that and its name may have %d printable bytes", r.ID, longestName)
+		case r.ID == "" || !printable(r.ID) || !printable(r.Name) || !printable(r.Area):
+			return Topology{}, fmt.Errorf("router %.80q: it needs an id, and that, its name and its area may have %d printable bytes", r.ID, longestName)
 		case i > 0 && routers[i-1].ID == r.ID:
 			return Topology{}, fmt.Errorf("router %s is listed twice", r.ID)
 		case len(r.Addrs) > MostAddrs:
@@ -103,16 +138,18 @@ func New(routers []Router, links []Link, areas ...string) (Topology, error) {
 	for i := range links {
 		l := &links[i]
 		if l.A.Router > l.B.Router {
-			l.A, l.B = l.B, l.A
+			*l = l.reversed()
 		}
 		switch parallel[l.pair()]++; {
 		case !t.has(l.A.Router) || !t.has(l.B.Router) || l.A.Router == l.B.Router:
 			return Topology{}, fmt.Errorf("the link between %.80q and %.80q does not join two routers that are listed", l.A.Router, l.B.Router)
 		case parallel[l.pair()] > mostParallel:
 			return Topology{}, ErrTooLarge
+		case len(l.Lanes) > mostLanes || slices.ContainsFunc(l.Lanes, func(n Lane) bool { return n.Area == "" || !printable(n.Area) }):
+			return Topology{}, fmt.Errorf("the link between %s and %s may have %d lanes, each with an area of %d printable bytes", l.A.Router, l.B.Router, mostLanes, longestName)
 		}
 	}
-	slices.SortFunc(links, Link.compare)
+	slices.SortStableFunc(links, Link.compare)
 	return t, nil
 }
 

@@ -2,9 +2,7 @@ package igp
 
 import (
 	"cmp"
-	"container/heap"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 
@@ -23,14 +21,16 @@ const (
 	Hidden
 	// Contradicted steps end by a link that no shortest way does.
 	Contradicted
-	// Unplaced steps end by one of its links, and begin at a router that it does not know.
+	// Unplaced steps end by one of its links, and begin at a router that it does not know, or in an area from which it knows no way there.
 	Unplaced
 )
 
 // way is all the shortest ways between a step's two routers that end as it does.
 type way struct {
 	fit Fit
-	// arcs are in order of distance, and begin at the step's first router.
+	// courses has the arcs under each thing that the topology leaves open. Each is in order, and begins at the step's first router.
+	courses [][]int
+	// arcs has those of them all.
 	arcs []int
 	// concealed says that there is a tunnel or silent routers, and not just a link whose address does not show.
 	concealed bool
@@ -40,56 +40,11 @@ type way struct {
 type memo struct {
 	mu        sync.Mutex
 	ways      map[route.Step]*way
-	distances map[int][]int64
+	distances map[table][]int64
 }
 
 // These bound a memo at some tens of MiB.
 const mostWays, mostDistances = 1 << 17, 256
-
-const unreachable = math.MaxInt64
-
-func (m *Map) usable(a arc, source int) bool {
-	return a.left >= m.since && (a.from == source || !m.routers[a.from].NoTransit)
-}
-
-// distancesFrom is Dijkstra's algorithm.
-func (m *Map) distancesFrom(source int) []int64 {
-	if d := m.distances[source]; d != nil {
-		return d
-	}
-	d := slices.Repeat([]int64{unreachable}, len(m.routers))
-	d[source] = 0
-	for next := (&frontier{{source, 0}}); next.Len() > 0; {
-		at := heap.Pop(next).(reach)
-		for _, i := range m.routers[at.router].out {
-			if a := m.arcs[i]; m.usable(a, source) && at.distance+a.metric < d[a.to] {
-				d[a.to] = at.distance + a.metric
-				heap.Push(next, reach{a.to, d[a.to]})
-			}
-		}
-	}
-	if m.distances == nil || len(m.distances) >= mostDistances {
-		m.distances = map[int][]int64{}
-	}
-	m.distances[source] = d
-	return d
-}
-
-type reach struct {
-	router   int
-	distance int64
-}
-
-type frontier []reach
-
-func (f frontier) Len() int           { return len(f) }
-func (f frontier) Less(i, j int) bool { return f[i].distance < f[j].distance }
-func (f frontier) Swap(i, j int)      { f[i], f[j] = f[j], f[i] }
-func (f *frontier) Push(r any)        { *f = append(*f, r.(reach)) }
-func (f *frontier) Pop() (r any) {
-	r, *f = (*f)[len(*f)-1], (*f)[:len(*f)-1]
-	return r
-}
 
 func (m *Map) way(s route.Step) *way {
 	m.mu.Lock()
@@ -115,27 +70,45 @@ func (m *Map) findWay(s route.Step) *way {
 	case !isPort:
 		last = m.routers[to].in
 	}
-	d := m.distancesFrom(from)
-	shortest := func(arcs []int) []int {
-		return slices.DeleteFunc(slices.Clone(arcs), func(i int) bool {
-			a := m.arcs[i]
-			return !m.usable(a, from) || d[a.from] == unreachable || d[a.from]+a.metric != d[a.to]
-		})
-	}
-	w := &way{fit: Hidden, arcs: shortest(last), concealed: m.tunnels[s.To]}
-	if len(w.arcs) == 0 {
-		return &way{fit: Contradicted}
-	} else if isPort && slices.ContainsFunc(w.arcs, func(i int) bool { return m.arcs[i].from == from }) {
-		return &way{fit: Direct}
-	}
-	seen := map[int]bool{from: true}
-	for i := 0; i < len(w.arcs); i++ {
-		if r := m.arcs[w.arcs[i]].from; !seen[r] {
-			seen[r], w.arcs, w.concealed = true, append(w.arcs, shortest(m.routers[r].in)...), true
+	w, routed := &way{fit: Hidden, concealed: m.tunnels[s.To]}, false
+	six := m.six && (!m.standard || !s.To.IP().Is4()) // with no topology of its own, IPv6 shares IPv4's or rides its tunnels
+	try := func(goals []goal) {
+		for _, g := range goals {
+			course := m.course(from, g)
+			if routed = routed || len(course) > 0; len(course) > 0 {
+				if course = m.endingBy(course, to, last); len(course) > 0 {
+					w.courses, w.arcs = append(w.courses, course), append(w.arcs, course...)
+				}
+			}
 		}
 	}
-	slices.SortFunc(w.arcs, func(a, b int) int { return cmp.Or(cmp.Compare(d[m.arcs[a].from], d[m.arcs[b].from]), a-b) })
+	// A packet that shows a port may be bound for any area beyond it.
+	if try(m.goals(from, to, six, m.routers[to].Area)); len(w.arcs) == 0 && isPort && m.routers[to].Area != "" {
+		try(m.goals(from, to, six, ""))
+	}
+	switch {
+	case !routed && len(m.areas) > 1: // the areas may be joined by routes that are not the IGP's own
+		return &way{fit: Unplaced}
+	case len(w.arcs) == 0:
+		return &way{fit: Contradicted}
+	case isPort && slices.ContainsFunc(w.arcs, func(i int) bool { return m.arcs[i].from == from && m.arcs[i].to == to }):
+		return &way{fit: Direct}
+	}
+	w.arcs = slices.Compact(slices.Sorted(slices.Values(w.arcs)))
+	w.concealed = w.concealed || slices.ContainsFunc(w.arcs, func(i int) bool { return m.arcs[i].from != from })
 	return w
+}
+
+// endingBy keeps the arcs of a course that lead to some of those into its last router.
+func (m *Map) endingBy(course []int, to int, last []int) (kept []int) {
+	leads := map[int]bool{}
+	for _, i := range slices.Backward(course) {
+		if a := m.arcs[i]; a.to == to && slices.Contains(last, i) || leads[a.to] {
+			leads[a.from], kept = true, append(kept, i)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 // Fit says what the topology makes of a step.
@@ -143,17 +116,16 @@ func (m *Map) Fit(s route.Step) Fit { return m.way(s).fit }
 
 // flow visits a way's arcs with the share of its flows that comes to each, if routers split them evenly. It goes on where visit says so.
 func (m *Map) flow(w *way, visit func(arc int, share float64) (passes bool)) {
-	if len(w.arcs) == 0 {
-		return
-	}
-	choices, at := map[int]float64{}, map[int]float64{m.arcs[w.arcs[0]].from: 1}
-	for _, i := range w.arcs {
-		choices[m.arcs[i].from]++
-	}
-	for _, i := range w.arcs {
-		a := m.arcs[i]
-		if share := at[a.from] / choices[a.from]; visit(i, share) {
-			at[a.to] += share
+	for _, course := range w.courses {
+		choices, at := map[int]float64{}, map[int]float64{m.arcs[course[0]].from: 1 / float64(len(w.courses))}
+		for _, i := range course {
+			choices[m.arcs[i].from]++
+		}
+		for _, i := range course {
+			a := m.arcs[i]
+			if share := at[a.from] / choices[a.from]; visit(i, share) {
+				at[a.to] += share
+			}
 		}
 	}
 }
@@ -176,9 +148,9 @@ func (m *Map) share(s route.Step, spot Spot) float32 {
 // Steps is how many paths take each of the steps that end at a map's hops.
 type Steps map[route.Step]int
 
-// inOrder keeps the steps from one router together, which spares distances.
+// inOrder keeps the steps to one router together, which spares distances.
 func (m *Map) inOrder(steps Steps) []route.Step {
-	return slices.SortedFunc(maps.Keys(steps), func(a, b route.Step) int { return cmp.Or(m.routerOf[a.From]-m.routerOf[b.From], a.Compare(b)) })
+	return slices.SortedFunc(maps.Keys(steps), func(a, b route.Step) int { return cmp.Or(m.routerOf[a.To]-m.routerOf[b.To], a.Compare(b)) })
 }
 
 // Crossings returns those of some steps that cross a spot unseen.

@@ -132,12 +132,16 @@ func TestAHiddenLinksEventIsNotBlamedForAnOutageThatTracesShow(t *testing.T) {
 	must(c.Client.SetTopology(ctx, hiddenCore(false, "in-p")))
 	awaitEvents(t, c, "open in p: 200+0, igp true, behind 0")
 	network.WestDark.Store(true)
-	unreachable := func(id uint64) uint64 {
-		res, _ := c.Client.DescribeEvent(ctx, &api.DescribeEventRequest{Id: id})
-		return uint64(res.GetAll().GetUnreachable())
+	for _, vp := range []string{"ams", "fra"} {
+		for i := 0; i < 20; i += 2 {
+			must(c.Client.Trace(ctx, &api.TraceRequest{VantagePoint: vp, Destination: servertest.Dest(i)}))
+		}
 	}
-	servertest.Await(t, "the outage's own event", func() bool { return unreachable(2) == 200 })
-	if n := unreachable(1); n != 0 {
-		t.Errorf("the link's event has %d paths unreachable", n)
+	servertest.Await(t, "the outage to be stored", func() bool {
+		page, _ := c.Client.ListPaths(ctx, &api.ListPathsRequest{Unreachable: true})
+		return len(page.GetPaths()) >= 20
+	})
+	if all := must(c.Client.DescribeEvent(ctx, &api.DescribeEventRequest{Id: 1})).GetAll(); all.GetUnreachable() != 0 {
+		t.Errorf("the link's event has %v", all)
 	}
 }

@@ -9,3 +9,5 @@
 **Fix.** It exists only where the IGP has a way round, so a trace that breaks off is left to the event that probes open for it.
 
 **Test.** `TestAHiddenLinksEventIsNotBlamedForAnOutageThatTracesShow`.
+
+**Wrong guess.** The first fix went by the event's `from_igp`. The report builds its rounds without that flag, and still had the 35 minutes. It now goes by the path's own routes.

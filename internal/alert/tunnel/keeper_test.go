@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/igp"
+	"changewatch.dev/changewatch/internal/igp/bgpls"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -143,7 +144,7 @@ func TestASecondSpeakerIsHeardOnceTheFirstIsSilent(t *testing.T) {
 		want   string
 	}{{"first", 0, "first 0"}, {"second", time.Second, "first 0"}, {"second", takeOverAfter, "second 1"}} {
 		c.Now = c.Now.Add(offer.after)
-		c.check((&Topologies{c.Book}).OfferTopology(t.Context(), offer.source, c.topology(offer.source == "first"), igp.Withdrawals))
+		c.check((&Topologies{c.Book}).OfferTopology(t.Context(), offer.source, bgpls.Offer{Topology: c.topology(offer.source == "first"), By: igp.Withdrawals}))
 		if res := c.after(nil, 0); fmt.Sprint(res.GetSource(), " ", len(res.GetGone())) != offer.want {
 			t.Errorf("after %v: %v", offer, res)
 		}
@@ -179,5 +180,23 @@ func TestASilentShardHoldsUpOnlyItsOwnPaths(t *testing.T) {
 	}
 	if c.silent = nil; !slices.Equal(pathsAfter(time.Minute), []int{30, 20}) {
 		t.Errorf("once it answers, they have %v", pathsAfter(0))
+	}
+}
+
+func TestAFrozenSessionsOffersKeepNoOtherOut(t *testing.T) {
+	for _, second := range []string{"second", "first"} { // which has restarted
+		c := newCore(t)
+		offer := func(source string, shortCut bool, silence time.Duration) {
+			c.check((&Topologies{c.Book}).OfferTopology(t.Context(), source, bgpls.Offer{Topology: c.topology(shortCut), By: igp.Withdrawals, Silence: silence}))
+		}
+		offer("first", true, 0)
+		for silence := bgpls.OfferEvery; silence <= 2*takeOverAfter; silence += bgpls.OfferEvery {
+			c.Now = c.Now.Add(bgpls.OfferEvery)
+			offer(second, false, 0)
+			offer("first", true, silence)
+			if res := c.after(nil, 0); silence >= takeOverAfter && (res.GetSource() != second || len(res.GetGone()) != 1) {
+				t.Errorf("after %s of silence, %s has %d links gone", silence, res.GetSource(), len(res.GetGone()))
+			}
+		}
 	}
 }

@@ -49,30 +49,40 @@ func (s *Topologies) SetTopology(ctx context.Context, req *api.SetTopologyReques
 	} else if freshFor < leastFreshFor || freshFor > mostFreshFor {
 		return nil, host.Refuse(connect.CodeInvalidArgument, "a topology can be good for %s to a year, not for %s", leastFreshFor, freshFor)
 	}
-	return host.Acked(s.take(ctx, t, igp.Dump, inventory.Heard{Source: loaded, FreshFor: freshFor}))
+	return host.Acked(s.take(ctx, bgpls.Offer{Topology: t, By: igp.Dump}, inventory.Heard{Source: loaded, FreshFor: freshFor}))
 }
 
 // OfferTopology takes a feed's, unless another source is giving one.
-func (s *Topologies) OfferTopology(ctx context.Context, source string, t igp.Topology, by igp.Witness) error {
-	_, err := s.take(ctx, t, by, inventory.Heard{Source: source, FreshFor: feedFreshFor})
+func (s *Topologies) OfferTopology(ctx context.Context, source string, o bgpls.Offer) error {
+	_, err := s.take(ctx, o, inventory.Heard{Source: source, FreshFor: feedFreshFor})
 	return err
 }
 
 // take logs the topology before its time, so that none is taken for fresher than it is.
-func (s *Topologies) take(ctx context.Context, t igp.Topology, by igp.Witness, from inventory.Heard) (route.Time, error) {
+func (s *Topologies) take(ctx context.Context, o bgpls.Offer, from inventory.Heard) (route.Time, error) {
 	heard, now, err := s.Setting(ctx, inventory.HeardKey)
 	var last inventory.Heard
 	_ = codec.Unmarshal(heard, &last) // there may be none
-	if err != nil || from.Source != loaded && from.Source != last.Source && now.Sub(last.At) < takeOverAfter {
+	if err != nil || from.Source != loaded && !follows(last, from.Source, now.Add(-o.Silence), now) {
 		return now, err
 	}
 	from.At, err = s.Change(ctx, inventory.TopologyKey, func(now route.Time, old []byte) ([]byte, error) {
-		return follow(old, last, t, by, from.Source, now)
+		return follow(old, last, o.Topology, o.By, from.Source, now)
 	})
 	if err != nil {
 		return 0, err
 	}
+	from.At = from.At.Add(-o.Silence)
 	return s.Change(ctx, inventory.HeardKey, func(route.Time, []byte) ([]byte, error) { return codec.Marshal(from) })
+}
+
+// follows reports whether a speaker that was last heard at some time is the one to go by.
+// One that has restarted may have left a dead session under the same name, whose table is the older.
+func follows(last inventory.Heard, source string, heard, now route.Time) bool {
+	if source == last.Source {
+		return now.Sub(heard) < bgpls.OfferEvery || heard > last.At
+	}
+	return now.Sub(last.At) >= takeOverAfter && now.Sub(heard) < takeOverAfter && heard > last.At
 }
 
 // follow returns the record that a topology makes of the last. A link that has left while that was stale is a fault all the same.

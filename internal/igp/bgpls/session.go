@@ -33,10 +33,20 @@ const (
 // ErrMalformed is wrapped by the errors of a speaker that does not keep to the protocol, or to the limits.
 var ErrMalformed = errors.New("the speaker cannot be followed")
 
+// Offer is a speaker's topology.
+type Offer struct {
+	igp.Topology
+	By igp.Witness
+	// Silence is how long ago the speaker last sent anything. The topology is known to have held only until then.
+	Silence time.Duration
+}
+
 // Listener is told what a session brings.
 type Listener struct {
 	// Offer is given the whole topology, or the reason why the table makes none. If it fails, it is called again later.
-	Offer func(context.Context, igp.Topology, igp.Witness, error) error
+	Offer func(context.Context, Offer, error) error
+	// LeftOut is told of each node or link that a topology has to do without.
+	LeftOut func(error)
 	// Updated is called for each UPDATE, with whether it had nodes or links.
 	Updated func(used bool)
 }
@@ -51,6 +61,7 @@ type session struct {
 	whole bool
 	// unsent is when the oldest change that has not been offered came, or zero, and changed when the latest did.
 	unsent, changed time.Time
+	heard           time.Time
 }
 
 // Serve holds a session until it fails or the connection is closed. Its end withdraws nothing.
@@ -68,10 +79,13 @@ func Serve(ctx context.Context, conn net.Conn, l Listener) error {
 	workers.Go(func() { s.offer(ctx, l) })
 	for {
 		kind, body, err := s.receive()
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case kind == bgp.BGP_MSG_UPDATE:
+		}
+		s.mu.Lock()
+		s.heard = time.Now()
+		s.mu.Unlock()
+		if kind == bgp.BGP_MSG_UPDATE {
 			if err := s.update(body, l); err != nil {
 				return s.refuse(bgp.BGP_ERROR_UPDATE_MESSAGE_ERROR, bgp.BGP_ERROR_SUB_OPTIONAL_ATTRIBUTE_ERROR, err)
 			}
@@ -126,33 +140,23 @@ func (s *session) open() error {
 	if err != nil {
 		return err
 	}
-	theirs := &bgp.BGPOpen{}
-	if kind != bgp.BGP_MSG_OPEN || theirs.DecodeFromBytes(body) != nil {
+	theirs, read := readOpening(body)
+	if kind != bgp.BGP_MSG_OPEN || !read {
 		return s.refuse(bgp.BGP_ERROR_OPEN_MESSAGE_ERROR, 0, errors.New("its first message is no OPEN"))
 	}
 	// The capability of graceful restart asks for an End-of-RIB (RFC 4724, 2).
 	ours := []bgp.ParameterCapabilityInterface{bgp.NewCapMultiProtocol(bgp.RF_LS), bgp.NewCapGracefulRestart(false, false, 0, nil)}
-	linkState := false
-	for _, option := range theirs.OptParams {
-		if offered, ok := option.(*bgp.OptionParameterCapability); ok {
-			for _, c := range offered.Capability {
-				switch c := c.(type) {
-				case *bgp.CapMultiProtocol:
-					linkState = linkState || c.CapValue == bgp.RF_LS
-				case *bgp.CapFourOctetASNumber:
-					ours = append(ours[:2], c)
-				}
-			}
-		}
+	if theirs.wideAS != 0 {
+		ours = append(ours, bgp.NewCapFourOctetASNumber(theirs.wideAS))
 	}
-	hold := time.Duration(theirs.HoldTime) * time.Second
-	if !linkState {
+	hold := time.Duration(theirs.hold) * time.Second
+	if !theirs.linkState {
 		return s.refuse(bgp.BGP_ERROR_OPEN_MESSAGE_ERROR, bgp.BGP_ERROR_SUB_UNSUPPORTED_CAPABILITY, errors.New("it does not offer the link-state family"))
 	} else if hold < shortestHold {
 		return s.refuse(bgp.BGP_ERROR_OPEN_MESSAGE_ERROR, bgp.BGP_ERROR_SUB_UNACCEPTABLE_HOLD_TIME, errors.New("with no hold time, its death would go unnoticed"))
 	}
 	s.hold = min(hold, longestHold)
-	answer, err := bgp.NewBGPOpenMessage(theirs.MyAS, uint16(s.hold/time.Second), s.identifier(theirs.ID), []bgp.OptionParameterInterface{bgp.NewOptionParameterCapability(ours)})
+	answer, err := bgp.NewBGPOpenMessage(theirs.as, uint16(s.hold/time.Second), s.identifier(netip.AddrFrom4(theirs.id)), []bgp.OptionParameterInterface{bgp.NewOptionParameterCapability(ours)})
 	if err != nil {
 		return err
 	}
@@ -191,21 +195,23 @@ func (s *session) update(body []byte, l Listener) error {
 func (s *session) offer(ctx context.Context, l Listener) {
 	var topology igp.Topology
 	var wrong error
-	var offered time.Time
+	// vouched is when the speaker had last been heard, by the latest offer.
+	var offered, vouched time.Time
 	made, witness := false, igp.FirstTable
 	every(ctx, tick, func() {
 		s.mu.Lock()
 		quiet, waiting := time.Since(s.changed), !s.unsent.IsZero()
 		s.whole = s.whole || waiting && quiet >= wholeAfter
 		if waiting && s.whole && (quiet >= quietFor || time.Since(s.unsent) >= mostDelay) {
-			topology, wrong = s.table.topology()
+			topology, wrong = s.table.topology(l.LeftOut)
 			made, offered, s.unsent = true, time.Time{}, time.Time{}
 		}
+		heard := s.heard
 		s.mu.Unlock()
-		if !made || time.Since(offered) < OfferEvery {
+		if !made || time.Since(offered) < OfferEvery && heard.Sub(vouched) < OfferEvery {
 			return
 		}
-		if offered = time.Now(); l.Offer(ctx, topology, witness, wrong) != nil {
+		if offered, vouched = time.Now(), heard; l.Offer(ctx, Offer{topology, witness, time.Since(heard)}, wrong) != nil {
 			offered, witness = offered.Add(quietFor-OfferEvery), igp.FirstTable // it may be filling again
 		} else if wrong == nil {
 			witness = igp.Withdrawals

@@ -55,6 +55,7 @@ type speaker struct {
 	// offers has each that differs from the one before.
 	offers  []string
 	refused bool
+	silence time.Duration
 }
 
 func speak(t *testing.T, test func(*testing.T, *speaker)) {
@@ -62,7 +63,7 @@ func speak(t *testing.T, test func(*testing.T, *speaker)) {
 		ours, theirs := net.Pipe()
 		s := &speaker{recording: recorded(t), conn: theirs, ended: make(chan error, 1)}
 		go func() {
-			s.ended <- Serve(t.Context(), ours, Listener{Offer: s.take, Updated: func(bool) {}})
+			s.ended <- Serve(t.Context(), ours, Listener{Offer: s.take, Updated: func(bool) {}, LeftOut: func(error) {}})
 			_ = ours.Close()
 		}()
 		go func() { _, _ = io.Copy(io.Discard, theirs) }()
@@ -71,10 +72,10 @@ func speak(t *testing.T, test func(*testing.T, *speaker)) {
 	})
 }
 
-func (s *speaker) take(_ context.Context, t igp.Topology, by igp.Witness, err error) error {
+func (s *speaker) take(_ context.Context, t Offer, err error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.refused || err != nil {
+	if s.silence = t.Silence; s.refused || err != nil {
 		return errors.New("not taken")
 	}
 	names := map[string]string{}
@@ -85,7 +86,7 @@ func (s *speaker) take(_ context.Context, t igp.Topology, by igp.Witness, err er
 	for _, l := range t.Links {
 		links = append(links, names[l.A.Router]+"-"+names[l.B.Router])
 	}
-	s.offers = slices.Compact(append(s.offers, fmt.Sprint(strings.Join(links, " "), map[igp.Witness]string{igp.FirstTable: ", first"}[by])))
+	s.offers = slices.Compact(append(s.offers, fmt.Sprint(strings.Join(links, " "), map[igp.Witness]string{igp.FirstTable: ", first"}[t.By])))
 	return nil
 }
 
@@ -186,7 +187,7 @@ func FuzzUpdate(f *testing.F) {
 		if used, _, _ := all.apply(body); !used && len(all) != before {
 			t.Error("it changed the table, and does not say so")
 		}
-		_, _ = all.topology()
+		_, _ = all.topology(func(error) {})
 	})
 }
 
@@ -199,5 +200,68 @@ func FuzzSession(f *testing.F) {
 				t.Error("it ended with no cause")
 			}
 		})
+	})
+}
+
+func tlv(kind bgp.LsTLVType, values ...[]byte) []byte {
+	value := slices.Concat(values...)
+	return slices.Concat(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, uint16(kind)), uint16(len(value))), value)
+}
+
+// announcement is the body of an UPDATE with one direction of a link between two systems, and no attribute if its metric is zero.
+func announcement(protocol bgp.LsProtocolID, from, to, metric byte, more ...[]byte) []byte {
+	end := func(kind bgp.LsTLVType, n byte) []byte {
+		return tlv(kind, tlv(bgp.LS_TLV_IGP_ROUTER_ID, []byte{9, 0, 0, 0, 0, n}))
+	}
+	link := tlv(bgp.LsTLVType(bgp.LS_NLRI_TYPE_LINK), []byte{byte(protocol), 8: 0}, end(bgp.LS_TLV_LOCAL_NODE_DESC, from), end(bgp.LS_TLV_REMOTE_NODE_DESC, to), slices.Concat(more...))
+	const long = 0x9000 // an attribute's flags
+	all := tlv(long|bgp.LsTLVType(bgp.BGP_ATTR_TYPE_MP_REACH_NLRI), []byte{0x40, 0x04, bgp.SAFI_LS, 0, 0}, link)
+	if metric > 0 {
+		all = append(all, tlv(long|bgp.LsTLVType(bgp.BGP_ATTR_TYPE_LS), tlv(bgp.LS_TLV_IGP_METRIC, []byte{0, 0, metric}))...)
+	}
+	return tlv(0, all)
+}
+
+func TestWhatIsNotUnderstoodCostsOnlyItself(t *testing.T) {
+	const isis = bgp.LS_PROTOCOL_ISIS_L2
+	linkLocal, six := tlv(bgp.LS_TLV_IPV6_INTERFACE_ADDR, []byte{0xfe, 0x80, 15: 1}), tlv(bgp.LS_TLV_MULTI_TOPO_ID, []byte{0, topology6})
+	all := table{}
+	for _, body := range [][]byte{
+		announcement(isis, 1, 2, 10), announcement(isis, 2, 1, 20), announcement(isis, 1, 2, 30, linkLocal, six), announcement(isis, 2, 1, 40, six),
+		announcement(isis, 1, 2, 0), // its attribute was dropped on the way
+		announcement(isis, 2, 3, 0), announcement(bgp.LS_PROTOCOL_BGP, 2, 4, 0, linkLocal), announcement(isis, 2, 5, 10, []byte{1}),
+	} {
+		if _, _, err := all.apply(body); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var leftOut []error
+	got, err := all.topology(func(why error) { leftOut = append(leftOut, why) })
+	want := []igp.Lane{{Area: igp.Level2, Metrics: [2]uint32{10, 20}}, {Area: igp.Level2, Six: true, Metrics: [2]uint32{30, 40}}}
+	if err != nil || len(got.Links) != 1 || !slices.Equal(got.Links[0].Lanes, want) || len(leftOut) != 2 {
+		t.Errorf("it has %v, without %v: %v", got.Links, leftOut, err)
+	}
+}
+
+func TestAnOpenMayHaveLongLengthsAndCapabilitiesThatAreNotUsed(t *testing.T) {
+	head, capabilities := []byte{4, 0xfb, 0xf4, 0, 90, 192, 0, 2, 1}, []byte{75, 3, 'F', 'R', 'R', 1, 4, 0x40, 0x04, 0, bgp.SAFI_LS}
+	for _, lengths := range [][]byte{{13, 2, 11}, {255, 255, 0, 14, 2, 0, 11}} {
+		if o, ok := readOpening(slices.Concat(head, lengths, capabilities)); !ok || !o.linkState || o.hold != 90 || o.as != 64500 {
+			t.Errorf("with %v it reads %+v", lengths, o)
+		}
+	}
+}
+
+func TestAnOfferSaysHowLongItsSpeakerHasBeenSilent(t *testing.T) {
+	speak(t, func(t *testing.T, s *speaker) {
+		s.send(s.open, slices.Concat(s.table...), s.endOfRIB)
+		s.hasOffered(t, 22*time.Second, whole+", first", whole)
+		if s.silence < 20*time.Second {
+			t.Errorf("after 22 s it says %s", s.silence)
+		}
+		s.send(s.keepalive)
+		if s.hasOffered(t, time.Second, whole+", first", whole); s.silence > time.Second {
+			t.Errorf("after a keepalive it says %s", s.silence)
+		}
 	})
 }

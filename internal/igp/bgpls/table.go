@@ -3,10 +3,10 @@ package bgpls
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 
 	"github.com/osrg/gobgp/v4/pkg/packet/bgp"
 	"golang.org/x/crypto/cryptobyte"
@@ -15,11 +15,14 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 )
 
-// GoBGP decodes nodes, links and the attributes that are needed. All else is stepped over by its length, since its parser
+// GoBGP decodes the descriptors of nodes, and the attributes that are needed. All else is stepped over by its length, since its parser
 // refuses a whole message for one kind of NLRI that it does not know, or one attribute that it finds wrong.
 
-// mostEntries allows for both directions of each link, in two levels.
-const mostEntries = 4 * (igp.MostRouters + igp.MostLinks)
+// mostEntries allows for both directions of each link, in two levels and two topologies.
+const mostEntries = 8 * (igp.MostRouters + igp.MostLinks)
+
+// tlvHead is a type and a length. RFC 5120 has the rest: the ID of IPv6's own topology, and the bits of a word that has one.
+const tlvHead, topology6, topologyBits, overloadBit = 4, 2, 0x0fff, 0x8000
 
 var errMalformed = errors.New("an UPDATE cannot be read")
 
@@ -29,21 +32,25 @@ type table map[[sha256.Size]byte]entry
 // entry is a node or, if it has a far end, one direction of a link.
 type entry struct {
 	near, far node
-	scope     string
-	addr      route.Addr
+	layer     igp.Layer
+	form      string
+	// unread says why it is of no use, if so.
+	unread error
+	addr   route.Addr
 	attributes
 }
 
 type node struct {
-	id  string
-	lan bool
+	id   string
+	lan  bool
+	area uint32
 }
 
 type attributes struct {
-	name      string
-	addrs     []route.Addr
-	noTransit bool
-	metric    *uint32
+	name                  string
+	addrs                 []route.Addr
+	noTransit, noTransit6 bool
+	metric                *uint32
 }
 
 // apply takes the body of an UPDATE. It reports whether that had nodes or links, and whether it was the End-of-RIB.
@@ -81,14 +88,15 @@ func (t table) apply(body cryptobyte.String) (used, end bool, err error) {
 	}
 	said := readAttributes(parts[bgp.BGP_ATTR_TYPE_LS])
 	err = eachNLRI(come, func(nlri []byte) error {
-		e, err := readEntry(nlri)
-		if err != nil || e.near.id == "" {
-			return err
+		key, e := sha256.Sum256(nlri), readEntry(nlri)
+		if e.near.id == "" && e.unread == nil {
+			return nil
 		} else if len(t) >= mostEntries {
 			return igp.ErrTooLarge
 		}
 		e.attributes, used = said, true
-		t[sha256.Sum256(nlri)] = e
+		e.metric = cmp.Or(e.metric, t[key].metric) // a reflector drops an attribute that it finds malformed, and the link is still up
+		t[key] = e
 		return nil
 	})
 	return used, false, err
@@ -144,6 +152,11 @@ func readAttributes(data cryptobyte.String) (a attributes) {
 			if v := new(bgp.LsTLVLocalIPv4RouterID); v.DecodeFromBytes(whole) == nil && len(a.addrs) < igp.MostAddrs {
 				a.addrs = append(a.addrs, route.AddrOf(v.IP))
 			}
+		case bgp.LS_TLV_MULTI_TOPO_ID:
+			for ids := whole[tlvHead:]; len(ids) >= 2; ids = ids[2:] {
+				id := binary.BigEndian.Uint16(ids)
+				a.noTransit6 = a.noTransit6 || id&topologyBits == topology6 && id&overloadBit != 0
+			}
 		case bgp.LS_TLV_IGP_METRIC:
 			if v := new(bgp.LsTLVIGPMetric); v.DecodeFromBytes(whole) == nil {
 				a.metric = &v.Metric
@@ -153,57 +166,85 @@ func readAttributes(data cryptobyte.String) (a attributes) {
 	return a
 }
 
-// readEntry returns the zero value for what is not from OSPF or IS-IS, such as a BGP peering.
-func readEntry(data []byte) (e entry, err error) {
-	nlri, err := bgp.NLRIFromSlice(bgp.RF_LS, data)
-	if err != nil {
-		return e, fmt.Errorf("%w: %w", errMalformed, err)
+// readEntry returns the zero value for what is not of OSPF's or IS-IS's unicast routing, such as a BGP peering.
+// Nothing that an NLRI has inside is a reason to end the session (RFC 9552, 8.2.2).
+func readEntry(nlri cryptobyte.String) (e entry) {
+	var kind uint16
+	var protocol uint8
+	var instance uint64
+	if !nlri.ReadUint16(&kind) || !nlri.Skip(2) || !nlri.ReadUint8(&protocol) || !nlri.ReadUint64(&instance) {
+		return entry{unread: errors.New("a node or link has no protocol")}
 	}
-	var head bgp.LsNLRI
-	var link bgp.LsLinkDescriptor
-	switch n := nlri.(*bgp.LsAddrPrefix).NLRI.(type) {
-	case *bgp.LsNodeNLRI:
-		head, e.near = n.LsNLRI, nodeOf(n.LocalNodeDesc)
-	case *bgp.LsLinkNLRI:
-		if head, e.near, e.far = n.LsNLRI, nodeOf(n.LocalNodeDesc), nodeOf(n.RemoteNodeDesc); e.far.id == "" {
-			return entry{}, nil
+	var topology uint16
+	var addr4, addr6 netip.Addr
+	whole := eachTLV(nlri, func(kind uint16, tlv []byte) {
+		switch value := tlv[tlvHead:]; bgp.LsTLVType(kind) {
+		case bgp.LS_TLV_LOCAL_NODE_DESC:
+			e.near = nodeOf(tlv)
+		case bgp.LS_TLV_REMOTE_NODE_DESC:
+			e.far = nodeOf(tlv)
+		case bgp.LS_TLV_IPV4_INTERFACE_ADDR:
+			addr4, _ = netip.AddrFromSlice(value)
+		case bgp.LS_TLV_IPV6_INTERFACE_ADDR:
+			addr6, _ = netip.AddrFromSlice(value)
+		case bgp.LS_TLV_MULTI_TOPO_ID:
+			if len(value) >= 2 {
+				topology = binary.BigEndian.Uint16(value) & topologyBits
+			}
 		}
-		link.ParseTLVs(n.LinkDesc)
+	})
+	switch e.layer.Six = topology == topology6; bgp.LsProtocolID(protocol) {
+	case bgp.LS_PROTOCOL_ISIS_L1:
+		e.layer.Area = igp.Level1
+	case bgp.LS_PROTOCOL_ISIS_L2:
+		e.layer.Area = igp.Level2
+	case bgp.LS_PROTOCOL_OSPF_V2, bgp.LS_PROTOCOL_OSPF_V3:
+		area := netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, e.near.area)))
+		e.layer = igp.Layer{Area: area.String(), Six: protocol == bgp.LS_PROTOCOL_OSPF_V3 && !addr4.IsValid()}
+	default:
+		return entry{}
 	}
-	_, standard := link.MultiTopoIDs[0]
-	igps := []bgp.LsProtocolID{bgp.LS_PROTOCOL_ISIS_L1, bgp.LS_PROTOCOL_ISIS_L2, bgp.LS_PROTOCOL_OSPF_V2, bgp.LS_PROTOCOL_OSPF_V3}
-	if !slices.Contains(igps, head.ProtocolID) || len(link.MultiTopoIDs) > 0 && !standard {
-		return entry{}, nil
+	switch isLink := bgp.LsNLRIType(kind) == bgp.LS_NLRI_TYPE_LINK; {
+	case topology != 0 && !e.layer.Six:
+		return entry{}
+	case !whole || e.near.id == "" || isLink != (e.far.id != ""):
+		return entry{unread: fmt.Errorf("the descriptors of a node or link at %q cannot be read", cmp.Or(e.near.id, e.far.id))}
 	}
-	if addr := *cmp.Or(link.InterfaceAddrIPv4, link.InterfaceAddrIPv6, &netip.Addr{}); addr.IsValid() {
+	if addr := cmp.Or(addr4, addr6); addr.IsValid() && !(addr.Is6() && addr.IsLinkLocalUnicast()) { // any number of links may have that
 		e.addr = route.AddrOf(addr)
 	}
-	e.scope = fmt.Sprint(head.ProtocolID, " ", head.Identifier)
-	return e, nil
+	e.form = fmt.Sprint(protocol, " ", instance)
+	return e
 }
 
-func nodeOf(tlv bgp.LsTLVInterface) node {
-	descriptor, ok := tlv.(*bgp.LsTLVNodeDescriptor)
-	if !ok {
+// nodeOf returns the zero value if the descriptor cannot be read.
+func nodeOf(tlv []byte) node {
+	descriptor := &bgp.LsTLVNodeDescriptor{}
+	if descriptor.DecodeFromBytes(tlv) != nil {
 		return node{}
 	}
 	d := descriptor.Extract()
-	return node{d.IGPRouterID, d.PseudoNode}
+	return node{d.IGPRouterID, d.PseudoNode, d.OspfAreaID}
 }
 
-// topology takes a link's word for its routers, since those may be withdrawn before it.
-func (t table) topology() (igp.Topology, error) {
+// topology takes a link's word for its routers, since those may be withdrawn before it. It says what it leaves out.
+func (t table) topology(leftOut func(error)) (igp.Topology, error) {
 	db := igp.Database{}
 	for _, e := range t {
+		if e.unread != nil {
+			leftOut(e.unread)
+			continue
+		}
 		n := db.Node(e.near.id)
 		switch n.LAN = e.near.lan; {
 		case e.far.id == "":
-			n.Name, n.NoTransit, n.Addrs = max(n.Name, e.name), n.NoTransit || e.noTransit, append(n.Addrs, e.addrs...)
+			n.Name, n.Addrs = max(n.Name, e.name), append(n.Addrs, e.addrs...)
+			n.NoTransit, n.NoTransit6 = n.NoTransit || e.noTransit, n.NoTransit6 || e.noTransit6 || e.noTransit && e.layer.Six
 		case e.metric == nil && !n.LAN:
-			return igp.Topology{}, fmt.Errorf("the link from %s to %s has no IGP metric", e.near.id, e.far.id)
+			leftOut(fmt.Errorf("the link from %s to %s has no IGP metric", e.near.id, e.far.id))
 		default:
 			db.Node(e.far.id).LAN = e.far.lan
-			n.Adjacencies = append(n.Adjacencies, igp.Adjacency{To: e.far.id, Addr: e.addr, Metric: *cmp.Or(e.metric, new(uint32)), Scope: e.scope})
+			n.Adjacencies = append(n.Adjacencies, igp.Adjacency{To: e.far.id, Addr: e.addr, Metric: *cmp.Or(e.metric, new(uint32)), Layer: e.layer, Form: e.form})
 		}
 	}
 	return db.Topology()

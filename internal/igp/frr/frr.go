@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -33,7 +31,7 @@ var (
 // parser takes the lines of one kind of dump, with no space around them.
 type parser interface {
 	line(text string) error
-	end() (igp.Database, error)
+	end() (igp.Topology, error)
 }
 
 // Read takes the output of either command.
@@ -51,9 +49,9 @@ func Read(r io.Reader) (igp.Topology, error) {
 				return igp.Topology{}, fmt.Errorf("line %d: %w", n, err)
 			}
 		case strings.HasPrefix(text, "OSPF Router with ID"):
-			p = &ospf{db: igp.Database{}, areas: map[string]bool{}}
+			p = &ospf{lsas: map[[4]string]*lsa{}}
 		case strings.HasPrefix(text, "Level  System ID"), strings.HasPrefix(text, "Area ") && strings.HasSuffix(text, ":"):
-			p = &isis{ids: map[string]string{}}
+			p = &isis{names: map[string]string{}}
 		}
 	}
 	switch {
@@ -64,16 +62,7 @@ func Read(r io.Reader) (igp.Topology, error) {
 	case lines.Err() != nil:
 		return igp.Topology{}, lines.Err()
 	}
-	db, err := p.end()
-	if err != nil {
-		return igp.Topology{}, err
-	} else if len(db) == 0 {
-		return igp.Topology{}, errUnknown
-	}
-	if o, ok := p.(*ospf); ok {
-		return db.Topology(slices.Collect(maps.Keys(o.areas))...)
-	}
-	return db.Topology()
+	return p.end()
 }
 
 // wholeLines refuses a last line with no end, which may have lost the digits of a metric. A prompt has lost nothing.

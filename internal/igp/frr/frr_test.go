@@ -14,7 +14,7 @@ import (
 	"changewatch.dev/changewatch/internal/route/ports"
 )
 
-// The dumps are FRR 8.4.4's. testdata/make.py draws their network.
+// The dumps are FRR 8.4.4's. testdata/make.py draws the network of most, and protocols_test.go tells of the others.
 
 func dump(t testing.TB, name string) []byte {
 	data, err := os.ReadFile("testdata/" + name + ".txt")
@@ -126,7 +126,7 @@ func TestOtherOutputIsRefusedWithItsCause(t *testing.T) {
 		`{"routerId":"192.0.2.1"}` + "\n":    "show isis hostname",
 		string(dump(t, "ospf-summary")):      "show ip ospf database router",
 		isis[strings.Index(isis, "Area c"):]: "show isis hostname",
-		strings.ReplaceAll(isis, "amsterdam-b", "amsterdam-c"):                       "no single router has the hostname",
+		strings.ReplaceAll(isis, " 0000.0000.0002 ", " "):                            "no single router has the hostname",
 		strings.ReplaceAll(string(dump(t, "ospf-whole")), "Metric: 20", "Metric: x"): `"x" is not a number`,
 	} {
 		if _, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {

@@ -12,30 +12,37 @@ import (
 
 // isis reads the table of hostnames, and LSPs. Those go by hostnames cut to 14 bytes, and name their neighbours by system ID.
 type isis struct {
-	// ids has the system ID of each hostname, or nothing if several have it.
-	ids   map[string]string
+	// names has the hostname of each system ID. It may have those of routers that are long gone.
+	names map[string]string
 	level string
 	lsps  []*lsp
-	// counted is how many of them were in lists that have ended.
+	// lists are those that have ended, and counted is how many LSPs they have.
+	lists   [][]*lsp
 	counted int
 	// adjacent says that the lines since the latest adjacency are its own.
 	adjacent bool
 }
 
 type lsp struct {
-	label, circuit string
-	first, purged  bool
+	label, circuit, fragment, level string
+	// system is its owner's ID, once that has been found.
+	system   string
+	sequence uint64
+	purged   bool
 	igp.Node
 }
+
+// unicast6 is IPv6's own topology (RFC 5120).
+const unicast6 = "ipv6-unicast"
 
 const systemID = `[0-9a-f]{4}\.[0-9a-f]{4}\.[0-9a-f]{4}`
 
 var (
 	hostnameLine = regexp.MustCompile(`^[12*] +(` + systemID + `) +(\S+)$`)
 	// A purged LSP has its time in brackets. The last flag is the overload bit.
-	lspLine         = regexp.MustCompile(`^(\S+)\.([0-9a-f]{2})-([0-9a-f]{2}) +\*? *\d+ +0x\w+ +0x\w+ +(\(?)\d+\)? +\d/\d/(\d)$`)
-	adjacencyLine   = regexp.MustCompile(`^(?:Extended|IS) Reachability: (` + systemID + `)\.([0-9a-f]{2}) \(Metric: (\d+)\)`)
-	partOfAdjacency = regexp.MustCompile(`Extended Reach|\.[0-9a-f]{4}\.[0-9a-f]{2} \(Metric`)
+	lspLine         = regexp.MustCompile(`^(\S+)\.([0-9a-f]{2})-([0-9a-f]{2}) +\*? *\d+ +0x(\w+) +0x\w+ +(\(?)\d+\)? +\d/\d/(\d)$`)
+	adjacencyLine   = regexp.MustCompile(`^(?:Extended|IS|MT) Reachability: (` + systemID + `)\.([0-9a-f]{2}) \(Metric: (\d+)\)`)
+	partOfAdjacency = regexp.MustCompile(`(?:Extended|MT) Reach|\.[0-9a-f]{4}\.[0-9a-f]{2} \(Metric`)
 	countLine       = regexp.MustCompile(`^(\d+) LSPs$`)
 	isSystemID      = regexp.MustCompile(`^` + systemID + `$`).MatchString
 )
@@ -49,21 +56,22 @@ func nodeID(system, circuit string) string {
 
 func (s *isis) line(text string) error {
 	if m := hostnameLine.FindStringSubmatch(text); m != nil {
-		if other, taken := s.ids[m[2]]; taken && other != m[1] {
-			m[1] = ""
-		}
-		s.ids[m[2]] = m[1]
+		s.names[m[1]] = m[2]
 	} else if m := lspLine.FindStringSubmatch(text); m != nil {
-		l := &lsp{label: m[1], circuit: m[2], first: m[2]+m[3] == "0000", purged: m[4] != ""}
-		l.LAN, l.NoTransit, s.adjacent = l.circuit != "00", l.first && m[5] == "1", false
+		if s.level == "" {
+			return fmt.Errorf("the LSP of %.40q has lost the heading that names its level", m[1])
+		}
+		l := &lsp{label: m[1], circuit: m[2], fragment: m[3], level: s.level, purged: m[5] != ""}
+		l.sequence, _ = strconv.ParseUint(m[4], 16, 32) // without it, the first copy counts
+		l.LAN, l.NoTransit, s.adjacent = l.circuit != "00", m[2]+m[3] == "0000" && m[6] == "1", false
 		s.lsps = append(s.lsps, l)
 	} else if m := countLine.FindStringSubmatch(text); m != nil {
 		if n, _ := strconv.Atoi(m[1]); n != len(s.lsps)-s.counted {
 			return fmt.Errorf("the dump counts %d LSPs, and has %d", n, len(s.lsps)-s.counted)
 		}
-		s.counted = len(s.lsps)
+		s.lists, s.counted, s.level = append(s.lists, s.lsps[s.counted:]), len(s.lsps), ""
 	} else if strings.HasPrefix(text, "IS-IS Level-") {
-		s.level = text
+		s.level = map[bool]string{true: igp.Level1, false: igp.Level2}[strings.HasPrefix(text, "IS-IS Level-1")]
 	} else if len(s.lsps) > s.counted {
 		return s.read(s.lsps[len(s.lsps)-1], text)
 	}
@@ -81,16 +89,19 @@ func (s *isis) read(l *lsp, text string) (err error) {
 		addr, err := address(word)
 		l.Addrs = append(l.Addrs, addr)
 		return err
-	case "Extended Reachability", "IS Reachability":
+	case "Extended Reachability", "IS Reachability", "MT Reachability":
 		m := adjacencyLine.FindStringSubmatch(text)
 		if m == nil {
 			return fmt.Errorf("%.100q has no system ID and metric", text)
 		}
-		a := igp.Adjacency{To: nodeID(m[1], m[2]), Scope: s.level + key} // a router may give both narrow and wide metrics
+		a := igp.Adjacency{To: nodeID(m[1], m[2]), Layer: igp.Layer{Area: l.level, Six: key == "MT Reachability"}, Form: key}
+		if s.adjacent = false; a.Six && !strings.HasSuffix(text, " "+unicast6) {
+			return nil // the other topologies are for multicast and management
+		}
 		a.Metric, err = number(m[3])
 		l.Adjacencies, s.adjacent = append(l.Adjacencies, a), true
-	case "MT Reachability": // only the standard topology is read
-		s.adjacent = false
+	case "MT Router Info":
+		l.NoTransit6 = l.NoTransit6 || word == unicast6 && strings.Contains(text, " Overload")
 	case "Local Interface IP Address(es)":
 		if s.adjacent {
 			l.Adjacencies[len(l.Adjacencies)-1].Addr, err = address(word)
@@ -103,35 +114,41 @@ func (s *isis) read(l *lsp, text string) (err error) {
 	return err
 }
 
-// end gives an LSP with no hostname of its own to the router before it, since they are in order of system ID.
-func (s *isis) end() (igp.Database, error) {
+// end counts each LSP once, since several routers' dumps may be joined.
+func (s *isis) end() (none igp.Topology, _ error) {
 	if s.counted != len(s.lsps) {
-		return nil, fmt.Errorf("%w: it lacks the count of LSPs at its end", errCut)
+		return none, fmt.Errorf("%w: it lacks the count of LSPs at its end", errCut)
 	}
-	db, label, system := igp.Database{}, "", ""
+	for _, list := range s.lists {
+		if err := findOwners(list, s.names); err != nil {
+			return none, err
+		}
+	}
+	newest := map[[4]string]*lsp{}
 	for _, l := range s.lsps {
-		switch {
-		case isSystemID(l.label):
-			system = l.label
-		case l.Name != "":
-			system = s.ids[l.Name]
-		case l.first || l.label != label:
-			system = s.ids[l.label]
-		}
-		if label = l.label; system == "" && l.purged {
-			continue
-		} else if system == "" && len(s.ids) == 0 {
-			return nil, errUnknown
-		} else if system == "" {
-			return nil, fmt.Errorf("no single router has the hostname %.80q: give each its own, or turn `hostname dynamic` off", cmp.Or(l.Name, l.label))
-		}
-		n := db.Node(nodeID(system, l.circuit))
-		if n.LAN, n.NoTransit, n.Addrs = l.LAN, n.NoTransit || l.NoTransit, append(n.Addrs, l.Addrs...); l.Name != "" {
-			n.Name = l.Name
-		}
-		if !l.purged {
-			n.Adjacencies = append(n.Adjacencies, l.Adjacencies...)
+		if other := newest[l.key(l.fragment)]; other == nil || l.sequence > other.sequence || l.sequence == other.sequence && l.purged {
+			newest[l.key(l.fragment)] = l
 		}
 	}
-	return db, nil
+	db := igp.Database{}
+	for _, l := range s.lsps {
+		if l.system == "" || newest[l.key(l.fragment)] != l {
+			continue
+		}
+		n := db.Node(nodeID(l.system, l.circuit))
+		n.LAN, n.Name = l.LAN, cmp.Or(n.Name, s.names[l.system])
+		// What a purge has is its purger's (RFC 6232), and the other fragments count for nothing without the first.
+		if first := newest[l.key("00")]; !l.purged && (first == nil || !first.purged) {
+			n.Name, n.NoTransit, n.NoTransit6 = cmp.Or(l.Name, n.Name), n.NoTransit || l.NoTransit, n.NoTransit6 || l.NoTransit6
+			n.Addrs, n.Adjacencies = append(n.Addrs, l.Addrs...), append(n.Adjacencies, l.Adjacencies...)
+		}
+	}
+	if len(db) == 0 {
+		return none, errUnknown
+	}
+	return db.Topology()
+}
+
+func (l *lsp) key(fragment string) [4]string {
+	return [4]string{l.level, l.system, l.circuit, fragment}
 }

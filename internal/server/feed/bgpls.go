@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"changewatch.dev/changewatch/internal/igp"
 	"changewatch.dev/changewatch/internal/igp/bgpls"
 )
 
@@ -21,7 +20,7 @@ const mostSpeakers = 8
 
 // Topologies is where those go that BGP-LS brings.
 type Topologies interface {
-	OfferTopology(ctx context.Context, source string, t igp.Topology, by igp.Witness) error
+	OfferTopology(ctx context.Context, source string, o bgpls.Offer) error
 }
 
 // RunBGPLS serves that feed until ctx ends. The server has the name given.
@@ -46,14 +45,17 @@ func (f *Feeds) RunBGPLS(ctx context.Context, server string, to Topologies) {
 }
 
 func (f *Feeds) speakerAt(from netip.Addr, server string, to Topologies) bgpls.Listener {
-	complaints := rate.Sometimes{Interval: time.Minute}
+	complaints, omissions := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{First: 10, Interval: time.Minute}
 	return bgpls.Listener{
 		Updated: func(had bool) { f.metrics.message(f.bgpls.name, map[bool]outcome{true: used, false: ignored}[had]) },
-		Offer: func(ctx context.Context, t igp.Topology, by igp.Witness, err error) error {
+		LeftOut: func(why error) {
+			omissions.Do(func() { f.log.Warn("a part of a speaker's table is left out", "from", from, "cause", why) })
+		},
+		Offer: func(ctx context.Context, o bgpls.Offer, err error) error {
 			ctx, cancel := context.WithTimeout(ctx, bgpls.OfferEvery)
 			defer cancel()
 			if err == nil {
-				err = to.OfferTopology(ctx, fmt.Sprintf("BGP-LS from %s at %s", from, server), t, by)
+				err = to.OfferTopology(ctx, fmt.Sprintf("BGP-LS from %s at %s", from, server), o)
 			}
 			if err != nil {
 				complaints.Do(func() { f.log.Warn("a speaker's topology was not taken", "from", from, "cause", err) })

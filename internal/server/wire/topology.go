@@ -14,7 +14,7 @@ import (
 func Topology(t igp.Topology) *api.Topology {
 	out := &api.Topology{Areas: t.Areas}
 	for _, r := range t.Routers {
-		out.Routers = append(out.Routers, &api.TopologyRouter{Id: r.ID, Name: r.Name, Addresses: Addrs(r.Addrs), NoTransit: r.NoTransit})
+		out.Routers = append(out.Routers, &api.TopologyRouter{Id: r.ID, Name: r.Name, Addresses: Addrs(r.Addrs), NoTransit: r.NoTransit, Area: r.Area, NoIpv6Transit: r.NoTransit6})
 	}
 	for _, l := range t.Links {
 		out.Links = append(out.Links, TopologyLink(l))
@@ -31,7 +31,11 @@ func TopologyLink(l igp.Link) *api.TopologyLink {
 		}
 		return out
 	}
-	return &api.TopologyLink{A: end(l.A), B: end(l.B)}
+	out := &api.TopologyLink{A: end(l.A), B: end(l.B)}
+	for _, n := range l.Lanes {
+		out.Lanes = append(out.Lanes, &api.TopologyLane{Area: n.Area, Ipv6: n.Six, AMetric: n.Metrics[0], BMetric: n.Metrics[1]})
+	}
+	return out
 }
 
 // ParseTopology reverses Topology, and checks it.
@@ -55,7 +59,7 @@ func ParseTopology(t *api.Topology) (_ igp.Topology, err error) {
 	}
 	var routers []igp.Router
 	for _, r := range t.GetRouters() {
-		out := igp.Router{ID: r.GetId(), Name: r.GetName(), NoTransit: r.GetNoTransit()}
+		out := igp.Router{ID: r.GetId(), Name: r.GetName(), NoTransit: r.GetNoTransit(), Role: igp.Role{Area: r.GetArea(), NoTransit6: r.GetNoIpv6Transit()}}
 		for _, text := range r.GetAddresses() {
 			out.Addrs = append(out.Addrs, parse(out.ID, text))
 		}
@@ -63,7 +67,11 @@ func ParseTopology(t *api.Topology) (_ igp.Topology, err error) {
 	}
 	var links []igp.Link
 	for _, l := range t.GetLinks() {
-		links = append(links, igp.Link{A: end(l.GetA()), B: end(l.GetB())})
+		out := igp.Link{A: end(l.GetA()), B: end(l.GetB())}
+		for _, n := range l.GetLanes() {
+			out.Lanes = append(out.Lanes, igp.Lane{Area: n.GetArea(), Six: n.GetIpv6(), Metrics: [2]uint32{n.GetAMetric(), n.GetBMetric()}})
+		}
+		links = append(links, out)
 	}
 	if err != nil {
 		return igp.Topology{}, err
