@@ -32,3 +32,4 @@ The gates of [version 3](third-version.md) in `Apply` stay, since a log of that 
 | A closed round reads [the history as it was](history-as-it-was.md) | `Seal` and `Closings` in a checkpoint, and the bit `isAfterthought` on a row | Imports and repeats change it |
 | An [unsampled change](bugs/unsampled-called-not-spreading.md) is given to its event | `Decisions.Revised` | It stays `not_spreading` |
 | A day of history that [a salvage lacks](bugs/salvage-hides-lost-history.md) | `Entry.LostDays`, in the backup | It reads as watched |
+| A hidden link's [next round may have other steps](bugs/hidden-flap-with-other-steps.md) | `Loss.Revisions` | It is a new event |
