@@ -31,3 +31,21 @@ func TestOnlyStoredRowsKeepABaseline(t *testing.T) {
 		t.Errorf("%d are kept", len(w.state.Baselines))
 	}
 }
+
+func TestAnOldBackupStillKnowsTheUsualRoundTrips(t *testing.T) {
+	w := newWorld(t).run(1)
+	w.minute, w.delay = w.minute+2*quality.SettleAfter, delays{'n': 50 * ms}
+	w.failOver()
+	w.run(3).expect("n")
+}
+
+func TestASlowLinkEndsByItsRepairThoughItsWaysAreNew(t *testing.T) {
+	w := newWorld(t)
+	w.delay = delays{'n': 50 * ms}
+	w.run(3).expect("n")
+	clear(w.state.Anchors[0]) // as if each vantage point had been replaced
+	w.failOver()
+	w.run(5).expect("n")
+	w.delay = nil
+	w.run(4).expect("")
+}

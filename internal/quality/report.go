@@ -146,8 +146,11 @@ type Witness struct {
 	AtLast bool
 }
 
-// Anchor is one usual round trip of a vantage point, in the meter's own packing.
+// Anchor is one usual round trip of a vantage point, in the meter's own packing. Its low 16 bits are those of the minute in which it was last seen.
 type Anchor uint64
+
+// later returns it as if it had been seen some minutes later.
+func (a Anchor) later(by Minute) Anchor { return a&^0xffff | Anchor(uint16(a)+uint16(by)) }
 
 // Question asks a shard's meter for its report on a minute.
 type Question struct {

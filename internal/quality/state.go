@@ -29,7 +29,7 @@ type State struct {
 
 // Ask returns the question for one shard.
 func (s *State) Ask(shard int, m Minute) *Question {
-	q := &Question{Shard: shard, Minute: m, Anchors: s.Anchors[shard]}
+	q := &Question{Shard: shard, Minute: m, Anchors: s.anchorsAt(shard, m)}
 	for _, d := range s.Degradations {
 		if d.Ended == 0 && d.Owed[Delay] > 0 {
 			q.Slowed = append(q.Slowed, d.Figures.Link)
@@ -40,9 +40,38 @@ func (s *State) Ask(shard int, m Minute) *Question {
 	return q
 }
 
+// unwatched returns how many minutes before one were never judged, as after a restore. A round trip settles only while it is watched.
+func (s *State) unwatched(m Minute) Minute {
+	if s.Through == 0 || m <= s.Through {
+		return 0
+	}
+	return m - s.Through - 1
+}
+
+func (s *State) anchorsAt(shard int, m Minute) map[route.VP][]Anchor {
+	if s.unwatched(m) == 0 {
+		return s.Anchors[shard]
+	}
+	all := map[route.VP][]Anchor{}
+	for vp, anchors := range s.Anchors[shard] {
+		for _, a := range anchors {
+			all[vp] = append(all[vp], a.later(s.unwatched(m)))
+		}
+	}
+	return all
+}
+
 // Advance takes in a minute's reports, by shard and nil for one that gave none. The sheet has every link, the busiest first.
 func (s *State) Advance(m Minute, reports []*Report) *Sheet {
 	e, sheet := gather(m, reports), &Sheet{Minute: m}
+	if gap := s.unwatched(m); gap > 0 {
+		for shard := range s.Anchors {
+			s.Anchors[shard] = s.anchorsAt(shard, m)
+		}
+		for key, b := range s.Baselines {
+			s.Baselines[key] = Baseline{RTT: b.RTT, Usual: b.Usual + gap, Stored: b.Stored + gap}
+		}
+	}
 	if s.Through = m; s.Anchors == nil {
 		s.Anchors = map[int]map[route.VP][]Anchor{}
 	}

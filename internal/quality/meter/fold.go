@@ -69,6 +69,9 @@ type link struct {
 	// vp is the latest vantage point to cross it, and slowAt the latest that found its far end slow.
 	vp, slowAt       int
 	slowed, degraded bool
+	// fastest and slowest are the medians of the ways to its far end, at the vantage point timedAt.
+	timedAt          int
+	fastest, slowest tenths
 	unrationed       quality.Count
 }
 
@@ -247,6 +250,12 @@ func (f *fold) measure(w *way, usual *usualTrips) {
 		return
 	}
 	own := &f.links[w.links[len(w.links)-1]]
+	if w.tally.Replies > seldom {
+		if own.timedAt != f.vp {
+			own.timedAt, own.fastest, own.slowest = f.vp, w.median(), 0
+		}
+		own.fastest, own.slowest = min(own.fastest, w.median()), max(own.slowest, w.median())
+	}
 	if pressed {
 		own.Pressed = own.Pressed.Plus(quality.Count{Of: uint32(len(w.replies)), Bad: w.lost})
 	}
@@ -274,6 +283,24 @@ func tallyOf(rtt tenths, usual *usualTrip) (t quality.Tally) {
 	return t
 }
 
+// quick reports whether one of a way's links takes too little time in all to be slow. That needs no usual round trip, which a new way lacks.
+func (f *fold) quick(w *way, i int) bool {
+	var near, far tenths
+	if l := &f.links[w.links[i]]; w.arrives && i == len(w.links)-1 && w.tally.Replies > seldom {
+		far = w.median()
+	} else if l.timedAt == f.vp {
+		far = l.slowest
+	} else {
+		return false
+	}
+	for _, n := range w.links[:i] { // the last router that answered
+		if l := &f.links[n]; l.timedAt == f.vp {
+			near = l.fastest
+		}
+	}
+	return int(far)-int(near) < slow
+}
+
 // spread adds a way's probes to the links that they crossed, and learns its round trip unless one of those is slow.
 func (f *fold) spread(w *way, usual *usualTrips) {
 	f.all.Add(&w.tally)
@@ -281,7 +308,7 @@ func (f *fold) spread(w *way, usual *usualTrips) {
 	sound := f.mayLearn
 	for i, n := range w.links {
 		l := &f.links[n]
-		if sound = sound && !l.slowed && l.slowAt != f.vp; w.arrives || i < len(w.links)-1 {
+		if sound = sound && (!l.slowed || f.quick(w, i)) && l.slowAt != f.vp; w.arrives || i < len(w.links)-1 {
 			l.Beyond.Add(&w.tally)
 		} else {
 			l.At.Add(&w.tally)
