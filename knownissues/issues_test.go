@@ -48,6 +48,8 @@ var issues = map[string]show{
 	"rehashed-flows-missed":      goTest("internal/plan", "TestRehashedFlowsAreAlwaysFound"),
 	"reroute-keeps-large-outage": goTest("internal/alert/oncall", "TestARerouteIsSparedAnOutageElsewhereOfMostOfItsPaths"),
 	"small-failure-unseen":       goTest("internal/plan", "TestASmallFailureOnALargeOpenEventsPathsIsShown"),
+	"long-link-stays-slow":       goTest("internal/quality", "TestALongLinkEndsByItsRepairThoughItsWaysAreNew"),
+	"aggregate-called-foreign":   goTest("internal/alert/oncall", "TestACustomersAggregateIsNotForeign"),
 	"slow-link-blamed-early":     goTest("internal/quality", "TestFewProbesBlameNoHealthyLink"),
 
 	"hidden-link-lacks-dark-paths": goTest("internal/server", "TestAHiddenLinksEventHasThePathsThatWentDarkBeforeTheIGPNoticed"),

@@ -21,3 +21,15 @@ func TestFewProbesBlameNoHealthyLink(t *testing.T) {
 		}
 	}
 }
+
+func TestALongLinkEndsByItsRepairThoughItsWaysAreNew(t *testing.T) {
+	w := newWorld(t)
+	w.delay, w.state = delays{'n': 30 * ms}, quality.State{}
+	w.failOver()
+	w.run(3).delay = delays{'n': 110 * ms}
+	w.run(3)
+	clear(w.state.Anchors[0])
+	w.failOver()
+	w.delay = delays{'n': 30 * ms}
+	w.run(5).expect("")
+}
