@@ -176,13 +176,15 @@ func TestAnOutageIsNotToldAsTheRerouteThatBeginsWithIt(t *testing.T) {
 }
 
 func TestARoutersWindowExcusesItsSingleHomedCustomer(t *testing.T) {
-	s := newScene(t, cut)
+	s := newScene(t, bank)
 	if err := s.plan(&api.Window{Hops: []string{"192.0.2.8"}, AllowUnreachable: true}); err != nil {
 		t.Fatal(err)
 	}
 	s.truth = map[*api.Path]*api.Route{}
-	s.move("ams", 6, s.way(1, 3, 8, 20, 99), &api.Route{Stop: api.Stop_STOP_DARK, MeasuredAt: wire.Stamp(s.now.Add(time.Second))})
-	s.move("ams", 150, s.way(1, 3, 8, 30, 40, 99), s.way(1, 3, 12, 50, 44, 99))
+	home := s.way(1, 3, 8, 20, 99)
+	home.MeasuredAt = wire.Stamp(s.now.Add(-time.Second))
+	s.move("ams", 6, home, &api.Route{Stop: api.Stop_STOP_DARK, MeasuredAt: wire.Stamp(s.now)})
+	s.move("ams", 240, s.way(1, 3, 8, 30, 40, 99), s.way(1, 3, 12, 50, 44, 99))
 	s.event.Cause = causeOf("ROUTER r8")
 	s.run(90 * time.Second)
 	s.expect("")
