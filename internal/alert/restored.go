@@ -28,44 +28,30 @@ type Restore struct {
 	Noticed  route.Time `cbor:"2,keyasint"`
 	Alerts   []uint64   `cbor:"3,keyasint,omitempty"`
 	Degraded []string   `cbor:"4,keyasint,omitempty"`
-	// Alone says that no prober has been heard since, so that it may be only a drill. Noticed is renewed when one is.
-	Alone bool `cbor:"5,keyasint,omitempty"`
-}
-
-// MayBeDrill reports whether the cluster has yet to hear a prober since its restore. Its receivers may be those of one that works on.
-func (s *State) MayBeDrill(restoredBy route.Time) bool {
-	return s.OwesRetelling(restoredBy) && (s.Restore.By != restoredBy || s.Restore.Alone)
 }
 
 // OwesRetelling reports whether Retell has anything to do.
 func (s *State) OwesRetelling(restoredBy route.Time) bool {
 	if s.Restore.By == restoredBy {
-		return len(s.Restore.Alerts)+len(s.Restore.Degraded) > 0 || s.Restore.Alone
+		return len(s.Restore.Alerts)+len(s.Restore.Degraded) > 0
 	}
 	return s.Through.Sub(restoredBy) < restoreNoticedWithin
 }
 
-// Retell announces the alerts that have outlived a restore, given the vantage points that should be probing.
-func (s *State) Retell(cfg Config, restoredBy, now route.Time, probing []*api.VantagePoint) {
+// Retell announces the alerts that have outlived a restore.
+func (s *State) Retell(cfg Config, restoredBy, now route.Time) {
 	if !s.OwesRetelling(restoredBy) {
 		return
 	}
 	r := &s.Restore
 	if r.By != restoredBy {
-		*r = Restore{By: restoredBy, Noticed: now, Alone: true}
+		*r = Restore{By: restoredBy, Noticed: now}
 		for _, a := range s.Alerts {
 			r.Alerts = append(r.Alerts, a.ID)
 		}
 		for _, a := range s.Degraded {
 			r.Degraded = append(r.Degraded, a.Message.Is.GetId())
 		}
-	}
-	if r.Alone {
-		heard := func(vp *api.VantagePoint) bool { return wire.Time(vp.GetHeardAt()) > r.Noticed }
-		if len(probing) > 0 && !slices.ContainsFunc(probing, heard) {
-			return
-		}
-		r.Alone, r.Noticed = false, now
 	}
 	waited := now.Sub(r.Noticed)
 	r.Alerts = slices.DeleteFunc(r.Alerts, func(id uint64) bool {

@@ -90,7 +90,7 @@ func (s *State) noteStandings(look *Look) {
 // judgeUnheard has one alert fire for the vantage points that fell silent together, and that a rule counts. Those that have one already count too.
 func (s *State) judgeUnheard(cfg Config, look *Look) {
 	silent := look.RollCall.those(func(c Caller) bool {
-		return !c.GetOnline() && c.GetHeardAt() != nil && !s.Restore.Alone && !c.Excused && look.At.Sub(c.Since) >= UnheardFor-unheardTogether
+		return !c.GetOnline() && c.GetHeardAt() != nil && !c.Excused && look.At.Sub(c.Since) >= UnheardFor-unheardTogether
 	})
 	if !look.Mixed {
 		defer s.noteStandings(look)

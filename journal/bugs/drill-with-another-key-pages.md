@@ -13,3 +13,5 @@ We did not silence every restore that has had no prober. After a true disaster, 
 **Left.** A drill that cannot reach production at all, or that is given a prober, does alert. The manual says to leave `alerts` out of it.
 
 **Test.** `TestADrillWithAnotherKeyDoesNoWorkUntilAProberComes`.
+
+**Tried and undone.** A second fix held back every alert of a restored cluster until it heard a prober (commit "Send no alert from a restored cluster until it hears a prober"). It also covers a drill that cannot reach production. But a real restore that no prober reaches then pages nobody, and a missed page is worse than a drill's.

@@ -14,8 +14,6 @@ import (
 // Dispatcher sends what the state of alerts owes, whenever this server leads the catalog.
 type Dispatcher struct {
 	*host.Client
-	// Held, if set, says when nothing may be sent.
-	Held func() bool
 	// resumes has when each webhook has asked to be sent anything again, in case that cannot be stored. One courier at a time uses each.
 	resumes sync.Map
 }
@@ -28,29 +26,18 @@ func (d *Dispatcher) Deliver(ctx context.Context, cfg alert.Config, receivers []
 			if r.Alertmanager != "" {
 				couriers.Go(func() { d.standIn(ctx, cfg, r) })
 				couriers.Go(func() {
-					d.repeat(ctx, tellingOf(r)+" of a restore", (&heir{Dispatcher: d, cfg: cfg, to: r}).step)
+					d.Repeat(ctx, tellingOf(r)+" of a restore", (&heir{Dispatcher: d, cfg: cfg, to: r}).step)
 				})
-				d.repeat(ctx, tellingOf(r), (&courier{Dispatcher: d, cfg: cfg, to: r}).toAlertmanager)
+				d.Repeat(ctx, tellingOf(r), (&courier{Dispatcher: d, cfg: cfg, to: r}).toAlertmanager)
 				return
 			}
 			c := d.newWebhookCourier(r)
-			d.repeat(ctx, tellingOf(r), c.step)
+			d.Repeat(ctx, tellingOf(r), c.step)
 			c.sending.Wait()
 		})
 	}
 	<-ctx.Done()
 	couriers.Wait()
-}
-
-func (d *Dispatcher) held() bool { return d.Held != nil && d.Held() }
-
-func (d *Dispatcher) repeat(ctx context.Context, doing string, step func(context.Context) error) {
-	d.Repeat(ctx, doing, func(ctx context.Context) error {
-		if d.held() {
-			return nil
-		}
-		return step(ctx)
-	})
 }
 
 func tellingOf(r *Receiver) string { return fmt.Sprintf("telling receiver %q", r.Name) }

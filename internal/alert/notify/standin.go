@@ -28,7 +28,7 @@ func (d *Dispatcher) prolong(ctx context.Context, cfg alert.Config, to *Receiver
 		return nil
 	}
 	state := d.PeekAlerts()
-	if state == nil || len(state.Alerts)+len(state.Degraded) == 0 || d.held() {
+	if state == nil || len(state.Alerts)+len(state.Degraded) == 0 {
 		return nil
 	}
 	return to.Prolong(ctx, time.Now(), to.Alerts(cfg, state, state.Through))

@@ -51,7 +51,6 @@ func New(server host.Host, peek func(func(*catalog.State)), log *slog.Logger) *D
 	d := &Desk{Client: c, Book: b, Assessor: &impact.Assessor{Book: b}, Meter: &delay.Meter{Book: b}, Clerk: &hearsay.Clerk{Book: b}, dispatcher: &notify.Dispatcher{Client: c}}
 	d.Keeper = &maintenance.Keeper{Book: b, Summons: &summons.Lists{}, Config: d.config}
 	d.Topologies = &tunnel.Topologies{Book: b}
-	d.dispatcher.Held = d.mayBeDrill
 	d.setup.Store(&setup{replaced: make(chan struct{})})
 	return d
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 )
 
@@ -15,11 +14,6 @@ func (s *scene) restore(meanwhile func(), d time.Duration) {
 	s.catalog.Do(catalog.Opening(s.now, s.now, 7))
 	s.failOver()
 	for range d / time.Second {
-		for _, vp := range s.probing {
-			if vp.GetOnline() {
-				vp.HeardAt = wire.Stamp(s.now)
-			}
-		}
 		if err := s.watcher.retell(s.t.Context()); err != nil {
 			s.t.Fatal(err)
 		}
@@ -60,18 +54,4 @@ func TestARestoreOfLongAgoIsNoNews(t *testing.T) {
 	s.run(time.Minute)
 	s.restore(func() {}, 5*time.Minute)
 	s.expect("opened")
-}
-
-func TestARestoredClusterIsQuietUntilItHasAProber(t *testing.T) {
-	s := newSites(t, cut)
-	s.vanish(60, 2)
-	s.run(time.Minute)
-	s.restore(func() { s.probing[0].Online, s.probing[1].Online = false, false }, 5*time.Minute)
-	if s.expect("opened"); !s.watcher.dispatcher.Held() {
-		t.Error("a drill may send what its backup owed")
-	}
-	s.restore(func() { s.probing[0].Online = true }, 90*time.Second)
-	if s.expect("opened opened opened"); s.watcher.dispatcher.Held() {
-		t.Error("nothing is sent, though a prober has come")
-	}
 }

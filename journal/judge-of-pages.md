@@ -1,0 +1,30 @@
+# A judge of pages
+
+**The problem.** Nothing scored alerts. `eval` has none, and the tests in `alert/oncall` give the rules a hand-made cluster, so they can only show what their author thought of.
+Some forty bugs in pages had been found by playing single incidents in real time, at two to six minutes each. Most lay where the store, the planner and the rules meet.
+
+| Option | Result |
+|---|---|
+| Drive the alert code from `eval`'s loop | Not built. Alerts read through the whole query service and write through the catalog, so it would have needed a second server, with bugs of its own |
+| Real processes in real time, as `incidents/` has | Kept for real routers. A story takes five minutes or more, and a busy machine spoils it |
+| **Whole servers and probers in one process, in the virtual time of `testing/synctest`** | Chosen. A story of six minutes takes about 4 s of one core with one server, and up to 30 s with three |
+
+The package is `internal/lab/paging`. Its author wrote none of the fixes that it judges. It sees only the webhook's notices and `report`, and each kind of wrong answer has a planted case in its own test.
+
+## What it took
+
+Virtual time moves only while every goroutine waits on a channel, a timer or the like. A wait at a socket or a lock stops it.
+
+- Servers, probers and the client talk through `bufconn`. Webhooks go to a real socket outside the bubble, which only pauses the clock.
+- The server read `CLOCK_BOOTTIME`, so it now takes that clock from its configuration.
+- Two places waited at a lock whose holder waited for a quorum: a `sync.Once` in `query`, and the webhook's courier. Each hung the story, the second in one of seven. Both are channels now.
+- A goroutine that still sleeps when the test returns is a panic, so the story sleeps for a minute after it has stopped the servers.
+
+**Wrong guesses.** We expected Pebble's and HTTP/2's pools to break across bubbles, and they did not. The judge at first called it a miss when a large outage paged by the rule on events, and its customer's rule joined as an update. The manual allows that.
+
+**The story is seeded, and the order of goroutines is not.** Seed 4 missed its page in one play of the release, and not in the next. So counts over many stories can be compared, and one seed proves little.
+
+## What it does not cover
+
+Hidden links, foreign routes, lost shards, retention, silent vantage points, rationed replies, balancers, IPv6 and Alertmanager. Its outages have at most some 300 paths, and no customer is cut off by two faults in one story.
+It found few false all-clears in the release, since most of the known ones need one of those.
