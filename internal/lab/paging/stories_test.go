@@ -8,6 +8,9 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"changewatch.dev/changewatch/internal/route"
 )
 
 var (
@@ -58,6 +61,28 @@ func TestDrawnStories(t *testing.T) {
 			mu.Lock()
 			defer mu.Unlock()
 			all = append(all, found)
+		})
+	}
+}
+
+// Release 0.5.0 answered each of these wrongly.
+func TestPlainOutagesPageOnceAtTheirPlace(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each story takes seconds")
+	}
+	customers := []Customer{{Number: 0, Hosts: 60}, {Number: 1, Hosts: 3, Imported: true}, {Number: 2, Border: 1, Hosts: 12}}
+	during := func(from, to time.Duration) []Span { return []Span{{from * time.Second, to * time.Second}} }
+	for name, s := range map[string]*Story{
+		"imported hosts go dark": {Faults: []Fault{{Kind: Hosts, At: 1, Stop: route.Dark, Spans: during(15, 120)}}},
+		"an import meets an outage": {
+			Faults: []Fault{{Kind: Hosts, At: 2, Stop: route.Unreachable, Code: 1, Spans: during(15, 170)}}, Upsets: []Upset{{ImportStale, 70 * time.Second}},
+		},
+		"a filter in the core": {Faults: []Fault{{Kind: Filter, At: 2, Stop: route.Unreachable, Code: 13, Spans: during(15, 120)}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s.Servers, s.Customers = 1, customers
+			playAndJudge(t, s)
 		})
 	}
 }
