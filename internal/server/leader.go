@@ -33,7 +33,7 @@ type leader struct {
 	server *Server
 	shard  *shardReplica
 	calls  chan *syncCall
-	tasks  chan task
+	tasks  tasks
 	// current and office are the latest term's.
 	office  atomic.Pointer[office]
 	current atomic.Pointer[lead.Leader]
@@ -53,7 +53,7 @@ type syncCall struct {
 }
 
 func newLeader(s *Server, sh *shardReplica) *leader {
-	return &leader{server: s, shard: sh, calls: make(chan *syncCall, queuedCalls), tasks: make(chan task), hurry: make(signal, 1)}
+	return &leader{server: s, shard: sh, calls: make(chan *syncCall, queuedCalls), tasks: newTasks(), hurry: make(signal, 1)}
 }
 
 // sync serves a prober's call.

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/lead"
+	"changewatch.dev/changewatch/internal/server/link"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -32,12 +34,27 @@ type plannerQuestion struct {
 }
 
 func (s *Server) askPlanner(ctx context.Context, q *plannerQuestion) (*[]string, error) {
-	return callLeader(ctx, s, &s.replicas.shards.At(s.ShardOf(q.Path.VP)).member, askPlanner, s.askPlannerHere, q)
+	ctx, cancel := context.WithTimeout(ctx, quorumWait+taskWait)
+	defer cancel()
+	return callPlanner(ctx, s, q.Path.VP, askPlanner, s.askPlannerHere, q)
+}
+
+// callPlanner is callLeader for a question to a vantage point's planner. A refusal for lack of time is final here too, as it is from another server.
+func callPlanner[Req, Res any](ctx context.Context, s *Server, vp route.VP, method link.Method[Req, Res],
+	here func(context.Context, *Req) (*Res, error), req *Req,
+) (*Res, error) {
+	return callLeader(ctx, s, &s.replicas.shards.At(s.ShardOf(vp)).member, method, func(ctx context.Context, req *Req) (*Res, error) {
+		res, err := here(ctx, req)
+		if errors.Is(err, errPlannerBusy) {
+			err = final{err}
+		}
+		return res, err
+	}, req)
 }
 
 func (s *Server) askPlannerHere(ctx context.Context, q *plannerQuestion) (*[]string, error) {
 	var reasons []string
-	return &reasons, s.atPlanner(ctx, q.Path, func(ld *lead.Leader, vp *shard.VantagePoint, d routeset.Dest) {
+	return &reasons, s.atPlanner(ctx, q.Path, probe.Operator, func(ld *lead.Leader, vp *shard.VantagePoint, d routeset.Dest) {
 		reasons = ld.Planner().Why(vp, d)
 	})
 }
@@ -61,10 +78,14 @@ func (s *Server) askTraceHere(ctx context.Context, q *traceQuestion) (*lead.Prog
 		return s.traceOnceHere(q)
 	}
 	var progress lead.Progress
-	return &progress, s.atPlanner(ctx, q.Path, func(ld *lead.Leader, vp *shard.VantagePoint, d routeset.Dest) {
+	errand := probe.Errand{Asker: probe.Operator}
+	if q.After != 0 {
+		errand = q.For
+		errand.Asker, errand.After = cmp.Or(errand.Asker, probe.Alert), q.After
+	}
+	return &progress, s.atPlanner(ctx, q.Path, errand.Asker, func(ld *lead.Leader, vp *shard.VantagePoint, d routeset.Dest) {
 		if q.After != 0 {
-			q.For.Asker, q.For.After = cmp.Or(q.For.Asker, probe.Alert), q.After
-			progress = ld.Refresh(s.replicas.Now(), vp, d, q.Since, q.For)
+			progress = ld.Refresh(s.replicas.Now(), vp, d, q.Since, errand)
 		} else {
 			progress = ld.Trace(s.replicas.Now(), vp, d, q.Since)
 		}
@@ -72,9 +93,9 @@ func (s *Server) askTraceHere(ctx context.Context, q *traceQuestion) (*lead.Prog
 }
 
 // atPlanner runs f in the planner's loop, if the shard knows the path.
-func (s *Server) atPlanner(ctx context.Context, path query.Path, f func(*lead.Leader, *shard.VantagePoint, routeset.Dest)) error {
+func (s *Server) atPlanner(ctx context.Context, path query.Path, asker probe.Asker, f func(*lead.Leader, *shard.VantagePoint, routeset.Dest)) error {
 	l := s.leaders.At(s.ShardOf(path.VP))
-	return l.do(ctx, func(ld *lead.Leader) {
+	return l.do(ctx, asker, func(ld *lead.Leader) {
 		if d, known := l.shard.state.Table().DestOf(path.Dest); known && l.shard.state.VP(path.VP) != nil {
 			f(ld, l.shard.state.VP(path.VP), d)
 		}
@@ -83,6 +104,17 @@ func (s *Server) atPlanner(ctx context.Context, path query.Path, f func(*lead.Le
 
 // Trace measures a path now, and waits for the result.
 func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRouteResponse, error) {
+	// A trace stops asking after traceWait. This ends a last question that hangs.
+	bounded, cancel := context.WithTimeout(ctx, traceWait+quorumWait)
+	defer cancel()
+	res, err := s.trace(bounded, req)
+	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
+		return nil, unavailable("the servers did not answer for the trace within %v", traceWait+quorumWait)
+	}
+	return res, err
+}
+
+func (s *Server) trace(ctx context.Context, req *api.TraceRequest) (*api.GetRouteResponse, error) {
 	path, err := s.FindPath(ctx, req.GetVantagePoint(), req.GetDestination())
 	if err != nil {
 		return nil, err
@@ -96,7 +128,7 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 	if err != nil {
 		return nil, err
 	}
-	progress := &lead.Progress{}
+	progress, failure := &lead.Progress{}, errNoTrace
 	var after route.Time
 	for start := time.Now(); time.Since(start) < traceWait; {
 		res, err := s.GetRoute(ctx, &api.GetRouteRequest{VantagePoint: req.GetVantagePoint(), Destination: req.GetDestination()})
@@ -127,15 +159,20 @@ func (s *Server) Trace(ctx context.Context, req *api.TraceRequest) (*api.GetRout
 		if err := untraceable(path, rules, res); err != nil {
 			return nil, err
 		}
-		m, q := &s.replicas.shards.At(s.ShardOf(path.VP)).member, &traceQuestion{Path: path, Since: progress.Since, After: after, For: errand}
-		if progress, err = callLeader(ctx, s, m, askTrace, s.askTraceHere, q); err != nil {
+		q := &traceQuestion{Path: path, Since: progress.Since, After: after, For: errand}
+		switch latest, err := callPlanner(ctx, s, path.VP, askTrace, s.askTraceHere, q); {
+		case connect.CodeOf(err) == connect.CodeResourceExhausted: // its order may be under way, so it asks again
+			progress.Ended, failure = 0, errPlannerBusy
+		case err != nil:
 			return nil, err
+		default:
+			progress, failure = latest, errNoTrace
 		}
 		if progress.Ended == 0 {
 			time.Sleep(tracePoll)
 		}
 	}
-	return nil, errNoTrace
+	return nil, failure
 }
 
 var errNoTrace = connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("no trace came back within %v: perhaps no hop answers", traceWait))

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/server/lead"
 )
 
@@ -12,22 +13,14 @@ import (
 // Work that pauses more often than this gets no less of the cores for it.
 const turnLength = 10 * time.Millisecond
 
-// task is something to do on the planner's goroutine.
-type task struct {
-	run  func(*lead.Leader)
-	done chan error
-}
-
 // do runs f on the planner's goroutine, with the shard held still.
-func (l *leader) do(ctx context.Context, f func(*lead.Leader)) error {
-	term, done := l.shard.term.Load(), make(chan error, 1)
-	if !term.live() {
-		return l.shard.notLeader()
+func (l *leader) do(ctx context.Context, asker probe.Asker, f func(*lead.Leader)) error {
+	if term := l.shard.term.Load(); term.live() {
+		if ran, err := l.tasks.do(ctx, term.ctx.Done(), asker, f); ran || err != nil {
+			return err
+		}
 	}
-	if err := hand(ctx, l, term, l.tasks, task{f, done}); err != nil {
-		return err
-	}
-	return <-done
+	return l.shard.notLeader()
 }
 
 // keepPlanning runs one planner after another until the term ends. Results are saved between them too.
@@ -58,7 +51,7 @@ func (o *office) plan() {
 	routers := o.newCanvass()
 	decided, heard := o.server.metrics.PlannerGaps("decide"), o.server.metrics.PlannerGaps("pool")
 	hear := func(a answer) {
-		_ = o.planning(func() { o.lead.Hear(r.now(), a.sent, a.news) })
+		o.step(func() { o.lead.Hear(r.now(), a.sent, a.news) })
 		heard()
 	}
 	for {
@@ -69,8 +62,8 @@ func (o *office) plan() {
 			hear(a)
 		case a := <-routers.answers:
 			routers.hear(a)
-		case task := <-o.tasks:
-			o.perform(task)
+		case <-o.tasks.waiting:
+			o.step(func() {}) // before the orders, which may be for these
 		case <-o.stored:
 		case <-ticks.C:
 		}
@@ -85,7 +78,7 @@ func (o *office) plan() {
 			o.decide()
 			decided()
 		}
-		_ = o.planning(func() { // if the term is over, so is the loop
+		o.step(func() {
 			if o.lead.Plan(r.now()) {
 				o.stored.raise()
 			}
@@ -99,22 +92,18 @@ func (o *office) plan() {
 func (o *office) decide() {
 	o.deciding.Store(true)
 	defer o.deciding.Store(false)
-	_ = o.planning(func() { o.lead.Decide(o.server.replicas.now()) })
+	o.step(func() { o.lead.Decide(o.server.replicas.now()) })
 	if o.lead.Decided() {
 		o.decided.raise()
 	}
 }
 
-func (o *office) perform(t task) {
-	done := false
-	defer func() { // even if pause ends the goroutine, or the planner panics
-		if done {
-			t.done <- nil
-		} else {
-			t.done <- o.shard.notLeader()
-		}
-	}()
-	done = o.planning(func() { t.run(o.lead) }) == nil
+// step is planning for one part of the loop's turn. The calls that have come meanwhile follow it on the same core.
+func (o *office) step(f func()) {
+	_ = o.planning(func() { // if the term is over, so is the loop
+		f()
+		o.tasks.serve(o.lead)
+	})
 }
 
 // planning is during for the planner's goroutine, which first waits for one of the planners' cores.
@@ -155,7 +144,7 @@ type answer struct {
 // report starts a call to the pool, if one is due.
 func (o *office) report(answers chan<- answer) {
 	var sent *lead.Report
-	_ = o.planning(func() { sent = o.lead.Report(o.server.replicas.now()) })
+	o.step(func() { sent = o.lead.Report(o.server.replicas.now()) })
 	if sent != nil {
 		go func() { answers <- answer{sent, o.server.exchange(o.term.ctx, sent)} }()
 	}
