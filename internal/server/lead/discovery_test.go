@@ -34,3 +34,12 @@ func TestADiscoverysTimeLeftGoesByItsPace(t *testing.T) {
 	pass(130, 50, false)
 	want("where the budget will not allow its pace for long", 10*time.Minute)
 }
+
+func TestStatusIsToldADiscoverysPace(t *testing.T) {
+	c := newCluster(t)
+	newCaller(1, "").sync(c)
+	c.leader.tray.probers["vp"].Discovery.PerSecond = 2
+	if left := c.leader.Probers()["vp"].Discovery.Left(6000, time.Minute); left != 50*time.Minute {
+		t.Errorf("%v is left", left)
+	}
+}

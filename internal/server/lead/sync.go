@@ -59,7 +59,7 @@ func (l *Leader) Probers() map[route.VP]Prober {
 	defer l.tray.Unlock()
 	all := map[route.VP]Prober{}
 	for vp, p := range l.tray.probers {
-		all[vp] = Prober{Limit: p.Limit, Sent: p.Sent, Problem: p.Problem, About: p.About, Withheld: p.Withheld, Rival: p.Rival, Excused: p.Excused}
+		all[vp] = Prober{Limit: p.Limit, Sent: p.Sent, Problem: p.Problem, About: p.About, Withheld: p.Withheld, Discovery: p.Discovery, Rival: p.Rival, Excused: p.Excused}
 	}
 	return all
 }
