@@ -2,6 +2,7 @@ package atlas_test
 
 import (
 	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -136,5 +137,28 @@ func TestAnotherShardsRoutesDivideAClass(t *testing.T) {
 	has := func(d byte) bool { return slices.Contains(a.Upstreams(a.Class(dest(d))), alike.UpstreamOf(0, 5, 1)) }
 	if !has(93) || has(91) {
 		t.Error("AS 5 is not above 93 alone")
+	}
+}
+
+// Each vantage point has a few destinations of its own, as in a scan of the topology.
+func TestDrawingScatteredPathsAllocatesByThePaths(t *testing.T) {
+	const vps, each, bytesEach = 300, 20, 2000
+	table := routeset.NewTable()
+	var sets []*routeset.Set
+	for vp := range vps {
+		set := routeset.New(table)
+		for n := range byte(each) {
+			dest := route.AddrOf(netip.AddrFrom4([4]byte{241 + byte(vp>>8), byte(vp), n, 1}))
+			set.Put(table.AddDest(dest), route.Route{Hops: []route.Addr{addr(11), dest}, Stop: route.Reached}, 1, routeset.Probed)
+		}
+		set.Refreeze()
+		sets = append(sets, set)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	a := atlas.Draw(table, sets, func(route.Addr) route.ASN { return 0 }, func() {})
+	runtime.ReadMemStats(&after)
+	if took := (after.TotalAlloc - before.TotalAlloc) / (vps * each); took > bytesEach || len(a.Sorting().Splits) != vps*each {
+		t.Errorf("it took %d bytes a path, and sorted %d origins", took, len(a.Sorting().Splits))
 	}
 }

@@ -1,8 +1,11 @@
 package atlas
 
 import (
+	"iter"
 	"maps"
 	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/plan/alike"
 	"changewatch.dev/changewatch/internal/route"
@@ -12,11 +15,15 @@ import (
 // sorter makes the sorting of one vantage point after another, from the ASes on its routes.
 type sorter struct {
 	*Atlas
-	origins []Origin
+	// byOrigin lists the destinations in the order of their origins, and rank has each one's place there.
+	byOrigin []routeset.Dest
+	rank     []uint32
+	// routed has the ranks of those that the tree in hand has. Thousands of trees may each have a few of their own.
+	routed roaring.Bitmap
 	// degrees counts the neighbours of each AS.
 	degrees map[route.ASN]int32
 	// steps is a tree of AS paths, whose root is the first. ends has each destination's last short of its origin,
-	// whose routers may or may not show, or -1 if it has no route.
+	// whose routers may or may not show.
 	steps []step
 	ends  []int32
 	// stepOf is by node.
@@ -34,7 +41,13 @@ type step struct {
 }
 
 func (a *Atlas) newSorter() *sorter {
-	s := &sorter{Atlas: a, origins: slices.Sorted(maps.Keys(a.dests)), degrees: map[route.ASN]int32{}, ends: make([]int32, len(a.class))}
+	s := &sorter{Atlas: a, rank: make([]uint32, len(a.class)), degrees: map[route.ASN]int32{}, ends: make([]int32, len(a.class))}
+	for _, o := range slices.Sorted(maps.Keys(a.dests)) {
+		s.byOrigin = append(s.byOrigin, a.dests[o]...)
+	}
+	for i, d := range s.byOrigin {
+		s.rank[d] = uint32(i)
+	}
 	for b := range a.borders {
 		s.degrees[b[0]]++
 		s.degrees[b[1]]++
@@ -57,14 +70,13 @@ func (s *sorter) read(t *routeset.Tree, pause func()) {
 			pause()
 		}
 	}
-	for d := range s.ends {
-		s.ends[d] = -1
-	}
+	s.routed.Clear()
 	for pos := range routeset.Pos(t.Paths()) {
 		at, d := s.stepOf[t.Leaf(pos)], t.Dest(pos)
 		if s.steps[at].as == s.class[d].Origin.AS() {
 			at = s.steps[at].parent
 		}
+		s.routed.Add(s.rank[d])
 		if s.ends[d] = at; pos%nodesAtOnce == 0 {
 			pause()
 		}
@@ -81,20 +93,19 @@ type way struct {
 // sort gives each origin a part for each AS path. A destination with no route stays in the main one.
 func (s *sorter) sort(t *routeset.Tree, pause func()) *alike.Sorting {
 	s.read(t, pause)
-	sorting := &alike.Sorting{Dests: len(s.class) - len(s.origins), Splits: make([]alike.Split, 0, len(s.origins))}
+	sorting := &alike.Sorting{Dests: len(s.class) - len(s.dests), Splits: make([]alike.Split, 0, min(len(s.dests), t.Paths()))}
 	var ways []way
 	find := func(d routeset.Dest) int {
-		return slices.IndexFunc(ways, func(w way) bool { return s.ends[d] >= 0 && w.hash == s.steps[s.ends[d]].hash })
+		return slices.IndexFunc(ways, func(w way) bool { return w.hash == s.steps[s.ends[d]].hash })
 	}
-	for n, o := range s.origins {
-		if ways = ways[:0]; n%(nodesAtOnce/4) == 0 {
+	for o, dests := range s.routedOrigins() {
+		if ways = ways[:0]; len(sorting.Splits)%(nodesAtOnce/4) == 0 {
 			pause()
 		}
-		dests := s.dests[o]
 		for _, d := range dests {
 			if i, end := find(d), s.ends[d]; i >= 0 {
 				ways[i].dests++
-			} else if end >= 0 && len(ways) < alike.MostParts {
+			} else if len(ways) < alike.MostParts {
 				ways = append(ways, way{end, s.steps[end].hash, 1})
 			}
 		}
@@ -105,11 +116,26 @@ func (s *sorter) sort(t *routeset.Tree, pause func()) *alike.Sorting {
 				split.Apart = append(split.Apart, alike.NameOf(s.table.Addr(dests[i])).In(uint8(part)))
 			}
 		}
-		if len(ways) > 0 {
-			sorting.Splits = append(sorting.Splits, split)
-		}
+		sorting.Splits = append(sorting.Splits, split)
 	}
 	return sorting
+}
+
+// routedOrigins yields the tree's origins in order, each with the destinations that it has a route to. Those hold until the next.
+func (s *sorter) routedOrigins() iter.Seq2[Origin, []routeset.Dest] {
+	return func(yield func(Origin, []routeset.Dest) bool) {
+		var dests []routeset.Dest
+		for ranks := s.routed.Iterator(); ranks.HasNext(); {
+			d := s.byOrigin[ranks.Next()]
+			dests = append(dests, d)
+			if o := s.class[d].Origin; !ranks.HasNext() || s.class[s.byOrigin[ranks.PeekNext()]].Origin != o {
+				if !yield(o, dests) {
+					return
+				}
+				dests = dests[:0]
+			}
+		}
+	}
 }
 
 func (s *sorter) descents(ways []way) []alike.Upstream {
