@@ -38,8 +38,10 @@ type Account struct {
 	// Nothing says that they stayed.
 	unjudged roaring.Bitmap
 	// latecomers were found to cross a site after it was gathered. searched is the reading of imports that they were last looked for in.
-	latecomers []routeset.Dest
+	latecomers roaring.Bitmap
 	searched   route.Time
+	// unplaced are those that the sites have had no time for yet. They wait for a probe meanwhile.
+	unplaced roaring.Bitmap
 	// recanted are reported paths that are no longer believed to have moved, since recantedAt.
 	recanted   roaring.Bitmap
 	recantedAt route.Time
@@ -151,7 +153,9 @@ func (a *Account) absorb(from *Account) {
 	a.vouched.Or(&from.vouched)
 	a.orphans.waiting.Or(&from.orphans.waiting)
 	a.orphans.mute.Or(&from.orphans.mute)
-	a.latecomers, a.searched = append(a.latecomers, from.latecomers...), min(a.searched, from.searched)
+	a.latecomers.Or(&from.latecomers)
+	a.unplaced.Or(&from.unplaced)
+	a.searched = min(a.searched, from.searched)
 	a.report(roaring.Or(&a.reported, &from.reported))
 	for d := range routeset.Dests(&from.traced) {
 		stack := a.v.Formers(d)

@@ -12,7 +12,6 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
-	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
 // Books are the reports of the live events.
@@ -62,8 +61,10 @@ type estimator interface {
 	Progress() (assessed bool, missing float64)
 	// EmptiedLink reports whether a hop that was in use has ceased to answer.
 	EmptiedLink() bool
-	// Place makes members of some paths that were found late.
-	Place(a *Account, latecomers []routeset.Dest)
+	// Gathered reports whether a site has been given its members at a vantage point.
+	Gathered(q *scene.Site, v *scene.Vantage) bool
+	// Place makes members of some paths that were found late, for as long as it has time. It takes those out of the set.
+	Place(a *Account, latecomers *roaring.Bitmap, hasTime func() bool)
 }
 
 // seeker is what it needs of the search for the event's other paths.
@@ -92,6 +93,8 @@ type Report struct {
 	// established says that clients are told of the paths which are only inferred to have moved.
 	established bool
 	written     written
+	// searchTurn and placeTurn are the accounts whose latecomers are the first to be looked for, and to be placed.
+	searchTurn, placeTurn int
 }
 
 // Open begins the report of a round from what earlier leaders wrote. It must be connected before it is published.

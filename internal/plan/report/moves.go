@@ -24,15 +24,10 @@ func (a *Account) list(moves []shard.Move, m shard.Move) []shard.Move {
 
 // write appends the moves that are due. Proofs and latecomers wait for a batch, and nothing waits for the last time.
 func (a *Account) write(now route.Time, moves []shard.Move, batch, last bool) []shard.Move {
-	if a.searched != a.desk.imports.read && a.e.written.leads == len(a.e.Leads) && !last {
-		a.searched = a.desk.imports.read
-		a.findImported()
-	}
-	if len(a.latecomers) > 0 && batch {
-		latecomers := routeset.Bitmap(a.latecomers)
-		a.e.estimator.Place(a, slices.Collect(routeset.Dests(latecomers)))
-		moves = a.list(moves, shard.Move{VP: a.v.Name, To: ledger.Superseded, Paths: roaring.And(latecomers, &a.unjudged)})
-		moves, a.latecomers = a.list(moves, a.unswept(roaring.AndNot(latecomers, &a.unjudged), ledger.Budget)), nil
+	if !a.latecomers.IsEmpty() && batch {
+		moves = a.list(moves, shard.Move{VP: a.v.Name, To: ledger.Superseded, Paths: roaring.And(&a.latecomers, &a.unjudged)})
+		moves = a.list(moves, a.unswept(roaring.AndNot(&a.latecomers, &a.unjudged), ledger.Budget))
+		a.latecomers.Clear()
 		a.stays.touch(now)
 	}
 	if untold := a.stays.untold; untold != 0 && (last || now.Sub(untold) >= sweepBatch) {
@@ -66,6 +61,7 @@ func (a *Account) moves(now route.Time, moves []shard.Move) []shard.Move {
 	held := a.e.Ledger().Account(a.v.VantagePoint)
 	moved, unsure, mute := roaring.AndNot(&a.reported, &a.covered), a.orphans.waiting.Clone(), a.orphans.mute.Clone()
 	moved.Or(&a.inherited)
+	unsure.Or(roaring.AndNot(&a.unplaced, &a.unjudged))
 	for _, part := range a.estimates {
 		if !part.Assessed {
 			unsure.Or(routeset.Bitmap(part.Dests))

@@ -52,15 +52,21 @@ func (a *Account) proofMoves(moves []shard.Move) []shard.Move {
 // an emptied site since the round began has moved, whichever event or undo its change was given to.
 func (a *Account) Reconcile() {
 	e, p, l := a.e, a.e.p, a.e.Ledger()
+	emptied := slices.DeleteFunc(slices.Clone(e.Sites()), func(q *scene.Site) bool {
+		return !q.Cell.Wide() || !q.Empty() || q.First.Stayed != 0 || q.Implied
+	})
+	if l == nil || len(emptied) == 0 {
+		return
+	}
 	paths := roaring.And(&a.covered, a.v.Routes.Overlay())
 	paths.AndNot(&a.reported)
 	for d := range routeset.Dests(paths) {
-		if measured, _ := a.v.Routes.Times(d); l == nil || measured < e.Began {
+		if measured, _ := a.v.Routes.Times(d); measured < e.Began {
 			continue
 		}
 		old, r := p.State.Before(l, a.v.VantagePoint, d), a.v.Stored(d)
-		if p.Worked(20); slices.ContainsFunc(e.Sites(), func(q *scene.Site) bool {
-			return q.Cell.Wide() && q.Empty() && q.First.Stayed == 0 && !q.Implied && r.Stop.Broken() == e.Cuts() && q.Cell.Holds(old) && q.Cell.Left(old, r)
+		if p.Worked(20); r.Stop.Broken() == e.Cuts() && slices.ContainsFunc(emptied, func(q *scene.Site) bool {
+			return q.Cell.Holds(old) && q.Cell.Left(old, r)
 		}) {
 			a.Prove(d)
 		}

@@ -36,6 +36,7 @@ func (e *Report) Publish(now route.Time, last bool) {
 		u.Audit = new(e.seeker.Audit())
 	}
 	proofs := last || now.Sub(e.written.at) >= scene.WriteEvery
+	e.takeLatecomers(proofs, last)
 	for _, a := range e.accounts {
 		if gathered && !a.orphans.waiting.IsEmpty() {
 			a.adoptOrphans(now)

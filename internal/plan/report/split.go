@@ -46,6 +46,7 @@ func (a *Account) takeOver(from *Account, sites []*scene.Site) (passed *roaring.
 	both := roaring.And(roaring.AndNot(moved, passed), &from.shown)
 	a.covered.Or(own)
 	a.unjudged.Or(roaring.And(own, &from.unjudged))
+	a.unplaced.Or(roaring.And(own, &from.unplaced))
 	from.covered.AndNot(gone)
 	for _, set := range [][2]*roaring.Bitmap{
 		{&a.shown, &from.shown}, {&a.traced, &from.traced}, {&a.inherited, &from.inherited}, {&a.stays.inPlace, &from.stays.inPlace},

@@ -42,6 +42,8 @@ type Inquiry struct {
 	// lean says that it has shed the paths that stayed.
 	// concluded says that its samples are gone, and its groups keep their standings.
 	lean, concluded bool
+	// shedTo of its first toShed parts have shed theirs so far.
+	shedTo, toShed int
 	// firstAssessed is when its sampling began.
 	firstAssessed, assessed route.Time
 	// expected is how many of its paths have moved, missing how many of those are not reported, and wrong the errors of both kinds.

@@ -1,32 +1,55 @@
 package site
 
 import (
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-// place makes members of the latecomers, unless a probe of ours has found them at a site since it began to move.
-func (a *Holding) place(latecomers []routeset.Dest) {
-	p, v := a.e.p, a.v
+// place makes members of the first latecomers, unless a probe of ours has found them at a site since it began to move.
+// It reads each route once, however many sites the event has.
+func (a *Holding) place(latecomers *roaring.Bitmap, hasTime func() bool) {
+	const betweenPauses = 1024
+	p, v, arrivals := a.e.p, a.v, map[*Inquiry]*gathering{}
 	var buf [route.MaxHops + 1]route.Addr
+	// A part is made anew for its latecomers, which is not worth doing for a handful of many.
+	var least, read, next uint64
+	for _, t := range a.parts {
+		least += uint64(len(t.Dests)) / 8
+	}
+	for d := range routeset.Dests(latecomers) {
+		measured, _ := v.Routes.Times(d)
+		r := v.Believed(d, buf[:0])
+		for i, hop := range r.Hops {
+			for q := range p.InquiriesAt(hop) {
+				if q.e != a.e || v.Index >= len(q.parts) || q.part(v).has(d) || slices.Contains(r.Hops[:i], hop) ||
+					measured >= q.Seen && v.Routes.Source(d) == routeset.Probed || !q.Cell.Admits(v.Name, p.Table.Addr(d), p.Atlas.Class(d).Origin) {
+					continue
+				}
+				if arrivals[q] == nil {
+					arrivals[q] = &gathering{q: q, v: v}
+				}
+				arrivals[q].add(d, r)
+				p.Worked(20)
+			}
+		}
+		p.Worked(4)
+		if read, next = read+1, uint64(d)+1; read%betweenPauses == 0 {
+			if p.Pause(); read >= least && !hasTime() {
+				break
+			}
+		}
+	}
+	latecomers.RemoveRange(0, next)
 	for _, q := range a.e.inquiries {
-		if v.Index >= len(q.parts) {
-			continue
+		if g := arrivals[q]; g != nil && len(g.members) > 0 {
+			q.parts[v.Index], q.stale = g.enlarge(a, q.part(v)), true
+			p.Worked(uint64(2 * len(g.members)))
+			p.Pause()
 		}
-		g, old := &gathering{q: q, v: v}, q.part(v)
-		for _, d := range latecomers {
-			measured, _ := v.Routes.Times(d)
-			if old.has(d) || measured >= q.Seen && v.Routes.Source(d) == routeset.Probed {
-				continue
-			}
-			if r := v.Believed(d, buf[:0]); r.Crosses(q.Cell.Hop) && q.Cell.Admits(v.Name, p.Table.Addr(d), p.Atlas.Class(d).Origin) {
-				g.add(d, r)
-			}
-		}
-		if p.Worked(uint64(len(latecomers))); len(g.members) > 0 {
-			q.parts[v.Index], q.stale = g.enlarge(a, old), true
-		}
-		p.Pause()
 	}
 }
 

@@ -36,6 +36,8 @@ type Set struct {
 	traces       pace.Forecast
 	// refreshed is when the word last was.
 	refreshed route.Time
+	// unreconciled are the accounts that have yet to be held against their traces since then.
+	unreconciled []*report.Account
 	// turn is the site that is the first to be worked on.
 	turn int
 	// wrong is the errors to be expected at all the sites.
@@ -134,9 +136,15 @@ func (e *Set) Step(now route.Time) {
 		e.refreshed = now
 		e.word.Refresh()
 		maps.DeleteFunc(e.asked, func(_ atlas.Origin, until route.Time) bool { return until <= now })
-		for i := 0; e.Wide() && now.Sub(e.Began) < term.Pursuit && !e.Stirring(now) && i < len(e.Accounts()); i++ {
-			e.Accounts()[i].Reconcile()
+		if len(e.unreconciled) == 0 && e.Wide() && now.Sub(e.Began) < term.Pursuit {
+			e.unreconciled = e.Accounts()
 		}
+	}
+	if e.Stirring(now) {
+		e.unreconciled = nil
+	}
+	for hasTime := e.p.Stint(); len(e.unreconciled) > 0 && hasTime(); e.unreconciled = e.unreconciled[1:] {
+		e.unreconciled[0].Reconcile()
 	}
 	for _, q := range e.inquiries {
 		e.wrong += q.wrong
@@ -161,9 +169,15 @@ func (e *Set) EmptiedLink() bool {
 	return slices.ContainsFunc(e.inquiries, func(q *Inquiry) bool { return q.Held != 0 && q.failed() })
 }
 
-// Place makes members of some paths that were found late.
-func (e *Set) Place(a *report.Account, latecomers []routeset.Dest) {
-	e.HoldingOf(a).place(latecomers)
+// Gathered reports whether a site has been given its members at a vantage point.
+func (e *Set) Gathered(s *scene.Site, v *scene.Vantage) bool {
+	q := e.p.inquiries[s.ID]
+	return q != nil && v.Index < len(q.parts)
+}
+
+// Place makes members of some paths that were found late, for as long as it has time. It takes those out of the set.
+func (e *Set) Place(a *report.Account, latecomers *roaring.Bitmap, hasTime func() bool) {
+	e.HoldingOf(a).place(latecomers, hasTime)
 }
 
 // DistrustStays starts the sites afresh after an undo that did not last, since what stayed then says nothing. One that always had

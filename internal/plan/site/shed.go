@@ -14,11 +14,11 @@ import (
 // shed lets go of the paths that have stayed, once the search is over. A site on a core link can have millions,
 // and its event may last a day.
 func (q *Inquiry) shed(now route.Time) {
-	if q.lean || min(q.Age(now), now.Sub(q.Restarted)) < term.Pursuit*3/4 {
-		return
+	if !q.lean && min(q.Age(now), now.Sub(q.Restarted)) >= term.Pursuit*3/4 {
+		q.lean, q.stays, q.toShed = true, nil, len(q.parts)
 	}
-	q.lean, q.stays = true, nil
-	for i, t := range q.parts {
+	for ; q.shedTo < q.toShed && q.e.p.HasTime(); q.shedTo++ {
+		i, t := q.shedTo, q.parts[q.shedTo]
 		if t == nil || 2*(t.Moved.GetCardinality()+t.Unsure.GetCardinality()) > uint64(len(t.Dests)) {
 			continue
 		}

@@ -69,6 +69,12 @@ func (t *Term) BeginSlice() { t.sliceEnd, t.firstPause, t.lastPause = t.work+sli
 // HasTime reports whether any of the slice is left.
 func (t *Term) HasTime() bool { return t.work < t.sliceEnd && t.lastPause-t.firstPause < sliceTime }
 
+// Stint returns a test like HasTime, for a job that must get on even when others have used up the slice.
+func (t *Term) Stint() (hasTime func() bool) {
+	end := t.work + leastStint
+	return func() bool { return t.work < end || t.HasTime() }
+}
+
 // InTurn yields the indexes of n jobs that share the slice. If it runs out, the next job is the first to have the next slice.
 func (t *Term) InTurn(turn *int, n int) iter.Seq[int] {
 	return func(yield func(int) bool) {
@@ -89,3 +95,6 @@ func (t *Term) Router(hop route.Addr) routeset.HopID { return t.Atlas.Router(t.A
 
 // Orders and the pool wait for a Decide. slice bounds its work, and sliceTime its time on a server that is short of cores.
 const slice, sliceTime = 400_000, 40 * time.Millisecond
+
+// leastStint is about a millisecond of work.
+const leastStint = slice / 40
