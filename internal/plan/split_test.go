@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"changewatch.dev/changewatch/internal/plan/cause"
+	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 )
@@ -77,4 +79,40 @@ func TestTwoCausesInOneEventAreSplitWithTheirPathsAndProofs(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An import has the site's parts made anew while looks at the old ones wait for their probers.
+func TestLooksThatOutlastASplitAndTheNewEventsEndAreDropped(t *testing.T) {
+	play(t, setup{dests: 1000}, func(w *world) {
+		load := w.newDests(20)
+		id, undo := w.westEvent()
+		for _, a := range w.agents {
+			a.away = true
+		}
+		w.run(second)
+		load()
+		w.run(second / 2)
+
+		part := *w.event(id)
+		sites := cause.SitesOf(&part)
+		for i := range sites {
+			sites[i].From = id
+		}
+		part.ID = w.catalog.Events().LastID() + 1
+		w.setSites(&part, sites)
+		w.amend(id, func(e *event.Event) {
+			w.setSites(e, []cause.Site{cause.NewSite(cause.Cell{Hop: w.hop("x1")}, e.Began)})
+		})
+		w.tell(catalog.Entry{Events: []*event.Event{&part}})
+		w.run(4 * tick)
+		w.amend(part.ID, func(e *event.Event) { e.Status, e.Closed = event.Undone, w.moment().Time })
+		w.run(4 * tick)
+		w.awaitStatus(0, id, event.Open)
+
+		undo()
+		for _, a := range w.agents {
+			a.away = false
+		}
+		w.awaitTrueRoutes(2 * time.Minute)
+	})
 }

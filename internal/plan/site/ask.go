@@ -282,7 +282,7 @@ func (x *question) tellsBeyond(ttl int) bool {
 // task returns the check, whose result is recorded for the member. Then done, if set, hears what it showed.
 func (x *question) task(purpose probe.Purpose, fair bool, done func(reading)) spend.Task {
 	t := spend.CheckTask(x.Dests[x.member], x.ttls, purpose, func(now route.Time, f *shard.Finding) {
-		if f == nil || x.e.Over() {
+		if f == nil || x.lapsed() {
 			return
 		}
 		drawnBy := x.drawnBy

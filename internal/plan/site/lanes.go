@@ -158,7 +158,7 @@ func (t *Part) trace(now route.Time, i int32, u pace.Urgency, purpose probe.Purp
 	job.Booking = booking
 	job.Done = func(now route.Time, f *shard.Finding) {
 		switch {
-		case f == nil || t.e.Over() || t.marks[i] == traced:
+		case f == nil || t.lapsed() || t.marks[i] == traced:
 		case guessed && t.marks[i].open() && f.Verdict == shard.Confirmed && t.mayGoHome(i):
 			t.set(i, silent)
 		case guessed && t.marks[i].open():

@@ -304,6 +304,9 @@ func (t *Part) drop() {
 	t.parts = slices.DeleteFunc(t.parts, func(o *Part) bool { return o == t })
 }
 
+// lapsed reports whether a reply to one of its checks comes too late. A part that has been replaced does not follow its site to another event.
+func (t *Part) lapsed() bool { return t.e.Over() || t.e != t.q.e }
+
 // OffHop returns the members that the site's own TTL has shown to have moved. They are read-only.
 func (t *Part) OffHop() *roaring.Bitmap { return &t.offHop }
 

@@ -43,7 +43,7 @@ func (t *Part) Look(now route.Time, d routeset.Dest, done func(route.Time, Sight
 		return false
 	}
 	t.v.Urge(spend.CheckTask(d, x.ttls, probe.Reach, func(now route.Time, f *shard.Finding) {
-		if f == nil || t.e.Over() {
+		if f == nil || t.lapsed() {
 			return
 		}
 		switch found := x.read(now, f); {

@@ -103,7 +103,9 @@ func (q *Inquiry) judgeSwap(now route.Time, v *scene.Vantage, s swap, replies []
 	}
 	for _, x := range test.waiting {
 		d := x.Dests[x.member]
-		if x.untested.Remove(uint32(d)); test.passed {
+		if x.untested.Remove(uint32(d)); x.lapsed() {
+			continue
+		} else if test.passed {
 			x.Prove(d)
 			continue
 		}
