@@ -6,4 +6,4 @@
 
 **Fix.** The sorter goes through a tree's own destinations, in the order of their origins. The sortings are the same.
 
-**Test.** `TestDrawingScatteredPathsAllocatesByThePaths` allows 2,000 bytes a path. It took 17,960 before.
+**Test.** `TestDrawingScatteredPathsAllocatesByThePaths` allows 2,000 bytes a path. It took 17,960 before. The tester's import now peaks at 1,073 MiB, of the 1,138 that the manual allows.

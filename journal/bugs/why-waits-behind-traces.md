@@ -9,3 +9,4 @@ An operator's went to the back, and no call had a deadline.
 `trace` asks again until its 20 s are over, and then says which it was: no reply, or a busy planner. It ends after 24 s even if a server never answers, and the planner's part of `why` after 5 s.
 
 **Tests.** `server/tasks_test.go`, in virtual time: the order, the bound on a turn, the deadline, and a task that panics.
+In the tester's script, on one core with 12 million paths, the slowest `why` was refused after 1.4 s, and the slowest `trace` was answered after 6.3 s. Before, `why` took 23 s or had no reply in 35 s.
