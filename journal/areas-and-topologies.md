@@ -27,14 +27,14 @@ Routers and links are stored as arrays, which release 0.5.0 would refuse to see 
 `frr/testdata/make_random.py` builds eight FRR 8.4.4 routers in three areas, with random links, one-way metrics, LANs, stubs, overload bits and links with no IPv6.
 It records two routers' dumps and every kernel's ways. The test reads those recordings.
 
-Of 1,042 pairs in 16 networks, 1,005 are exact. In the other 37 the true way is among those left open, and none is sure and wrong.
+Of 1,577 pairs in 24 networks, 1,529 are exact. In the other 48 the true way is among those left open, and none is sure and wrong.
 
 The first run, of 514 pairs, had 7 wrong, all in IS-IS:
 
 - Level 1's routes were taken to be passed to level 2 by every border router, as RFC 1195 has it. FRR 8.4 does not, so both are now tried.
 - A router that was overloaded only in IPv6's topology was taken to be no exit. The guess was that FRR's default route heeds only the standard bit.
 
-Eight more networks then had 2 wrong of 528, which showed that it heeds neither. An overloaded exit is now one of the open answers. No networks have been tried since.
+Eight more networks then had 2 wrong of 528, which showed that it heeds neither. An overloaded exit is now one of the open answers. The last eight, recorded after that, had none wrong of 535.
 
 ## What is left
 
