@@ -102,7 +102,7 @@ func mayLackRoutes(area string) bool { return area == Level1 || strings.HasSuffi
 func (m *Map) metric(a *arc, t table) int64 {
 	next := &m.routers[a.to]
 	overloaded := t.Six && next.NoTransit6 || !t.Six && next.NoTransit
-	if a.left < m.since || overloaded && a.to != t.router && !(t.reckless && slices.Contains(m.areasOf(a.to, t.Six), Backbone)) {
+	if a.left < m.since || overloaded && a.to != t.router && (!t.reckless || !slices.Contains(m.areasOf(a.to, t.Six), Backbone)) {
 		return 0
 	}
 	for _, n := range a.lanes {

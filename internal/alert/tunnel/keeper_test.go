@@ -189,11 +189,13 @@ func TestAFrozenSessionsOffersKeepNoOtherOut(t *testing.T) {
 		offer := func(source string, shortCut bool, silence time.Duration) {
 			c.check((&Topologies{c.Book}).OfferTopology(t.Context(), source, bgpls.Offer{Topology: c.topology(shortCut), By: igp.Withdrawals, Silence: silence}))
 		}
-		offer("first", true, 0)
+		if offer("first", true, time.Second); wire.Time(c.after(nil, 0).GetHeardAt()) != c.Now.Add(-time.Second) {
+			t.Error("a topology is dated later than its speaker was heard")
+		}
 		for silence := bgpls.OfferEvery; silence <= 2*takeOverAfter; silence += bgpls.OfferEvery {
 			c.Now = c.Now.Add(bgpls.OfferEvery)
 			offer(second, false, 0)
-			offer("first", true, silence)
+			offer("first", true, silence+time.Second)
 			if res := c.after(nil, 0); silence >= takeOverAfter && (res.GetSource() != second || len(res.GetGone()) != 1) {
 				t.Errorf("after %s of silence, %s has %d links gone", silence, res.GetSource(), len(res.GetGone()))
 			}

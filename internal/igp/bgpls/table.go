@@ -210,7 +210,7 @@ func readEntry(nlri cryptobyte.String) (e entry) {
 	case !whole || e.near.id == "" || isLink != (e.far.id != ""):
 		return entry{unread: fmt.Errorf("the descriptors of a node or link at %q cannot be read", cmp.Or(e.near.id, e.far.id))}
 	}
-	if addr := cmp.Or(addr4, addr6); addr.IsValid() && !(addr.Is6() && addr.IsLinkLocalUnicast()) { // any number of links may have that
+	if addr := cmp.Or(addr4, addr6); addr.IsValid() && (addr.Is4() || !addr.IsLinkLocalUnicast()) { // any number of links may have that
 		e.addr = route.AddrOf(addr)
 	}
 	e.form = fmt.Sprint(protocol, " ", instance)
