@@ -169,7 +169,7 @@ type SyncReply struct {
 	Orders     []Order `cbor:"9,keyasint,omitempty"`
 	// Unplanned says that the planner has not served this prober lately, so a lack of orders is no wish for rest.
 	Unplanned bool `cbor:"10,keyasint,omitempty"`
-	// List changes whenever a destination may have been removed. It is zero if the leader does not say.
+	// List changes whenever a destination may have been removed, or given other packets. It is zero if the leader does not say.
 	List uint64 `cbor:"11,keyasint,omitempty"`
 	// Unwatched has the IP versions over which the vantage point has no path to probe.
 	Unwatched IPVersions `cbor:"12,keyasint,omitempty"`

@@ -199,7 +199,8 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 	l.tell(&r, policy, call)
 	r.Unwatched = l.unwatched(vp)
 	p := l.tray.probers[call.VP]
-	r.List, r.Unplanned = l.state.Edited()+1, !p.adopted || p.want != nil && now.Mono-p.ordered > probe.UnplannedAfter/2
+	r.List = l.state.Edited() + 1 + uint64(l.tray.news.watchlist.ShapeStamp())<<32
+	r.Unplanned = !p.adopted || p.want != nil && now.Mono-p.ordered > probe.UnplannedAfter/2
 	p.inherited.observe(now.Time, call.Batches)
 	if p.oneOffs.observe(call.Batches); call.Call < p.call {
 		return r, false

@@ -2,6 +2,9 @@
 package watchlist
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"iter"
 	"maps"
 	"net/netip"
@@ -49,6 +52,8 @@ type List struct {
 	byValue  map[string][]int
 	byPrefix *bart.Table[[]int]
 	labelled map[route.Addr][]int
+	// stamp is the sum of a checksum for each row that has a shape, and one for each destination that such a row has by a label.
+	stamp uint32
 }
 
 // Labels yields destinations with all their labels.
@@ -61,6 +66,9 @@ func New(rows []Row, labels Labels) *List {
 	}
 	l := &List{rows: rows, byValue: map[string][]int{}, byPrefix: &bart.Table[[]int]{}, labelled: map[route.Addr][]int{}}
 	for i, r := range rows {
+		if r.Shape != nil {
+			l.stamp += checksum(i, r.Prefix, *r.Shape)
+		}
 		if value := strings.ToLower(r.Value); !r.Prefix.IsValid() {
 			l.byValue[value] = append(l.byValue[value], i)
 		} else {
@@ -83,13 +91,36 @@ func (l *List) With(labels Labels) *List {
 			continue
 		}
 		if next == l {
-			next = &List{l.rows, l.byValue, l.byPrefix, maps.Clone(l.labelled)}
+			next = &List{l.rows, l.byValue, l.byPrefix, maps.Clone(l.labelled), l.stamp}
 		}
+		next.stamp += l.stampOf(dest, rows) - l.stampOf(dest, next.labelled[dest])
 		if next.labelled[dest] = rows; rows == nil {
 			delete(next.labelled, dest)
 		}
 	}
 	return next
+}
+
+func (l *List) stampOf(dest route.Addr, rows []int) uint32 {
+	for _, i := range rows {
+		if l.rows[i].Shape != nil {
+			return checksum(i, dest.IP())
+		}
+	}
+	return 0
+}
+
+func checksum(parts ...any) uint32 {
+	sum := sha256.Sum256(fmt.Appendln(nil, parts...))
+	return binary.BigEndian.Uint32(sum[:])
+}
+
+// ShapeStamp changes whenever some destination's shape does. It is the same on every server, and zero if no row gives a shape.
+func (l *List) ShapeStamp() uint32 {
+	if l == nil {
+		return 0
+	}
+	return l.stamp
 }
 
 // rowsWith finds labels as a filter does, in any spelling.
