@@ -1,6 +1,9 @@
 package lists
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // keyKind describes the cell that every row of a table has, by which rows are told from titles and headers.
 type keyKind struct {
@@ -13,6 +16,8 @@ type keyKind struct {
 	inRow func(cells []string) bool
 	// describes, if set, tells a comment that only describes the table from a header.
 	describes func(names row) bool
+	// vet, if set, refuses a header for its names. One that it passes also tells the separator.
+	vet func(cells []string) error
 }
 
 var addressKey = keyKind{
@@ -24,6 +29,16 @@ var addressKey = keyKind{
 
 // named returns the column whose name says that it holds the key, or -1.
 func (k keyKind) named(header []string) int { return row{header: header}.column(k.names...) }
+
+// separator returns that of a vetted header, or else whatever first sets a key apart from other cells.
+func (k keyKind) separator(lines []string) rune {
+	if k.vet != nil {
+		if sep := separator(lines, func(cells []string) bool { return k.named(columnNames(cells)) >= 0 && k.vet(cells) == nil }); sep != 0 {
+			return sep
+		}
+	}
+	return cmp.Or(separator(lines, func(cells []string) bool { return slices.ContainsFunc(cells, k.is) }), ',')
+}
 
 // find picks the key's column from the first row.
 func (k keyKind) find(header, first []string) int {

@@ -23,6 +23,8 @@ type sheet struct {
 	key       keyKind
 	// remarks are the lines that were comments from their start, and comments those that were cut off others.
 	remarks, comments []remark
+	// headed says that eachRow has met a header that names the key.
+	headed bool
 }
 
 type remark struct {
@@ -72,7 +74,7 @@ func readSheet(data []byte, key keyKind) (*sheet, error) {
 			s.comments = append(s.comments, remark{i + 1, line[len(s.lines[i]):]})
 		}
 	}
-	s.separator = separator(s.lines, key.is)
+	s.separator = key.separator(s.lines)
 	for i := range s.lines {
 		if s.separator != ';' {
 			s.setAside(i, ";")
@@ -143,8 +145,8 @@ const separators = "\t;,| "
 
 func separates(r rune) bool { return strings.ContainsRune(separators, r) }
 
-// separator returns whatever first sets a key apart from other cells.
-func separator(lines []string, isKey func(string) bool) rune {
+// separator returns the first that cuts a line into cells that fit, or zero.
+func separator(lines []string, fit func(cells []string) bool) rune {
 	for _, line := range lines {
 		candidates := separators
 		if strings.HasPrefix(line, ";") {
@@ -154,12 +156,12 @@ func separator(lines []string, isKey func(string) bool) rune {
 			if !strings.ContainsRune(line, sep) {
 				continue
 			}
-			if cells := split(line, sep); len(cells) > 1 && slices.ContainsFunc(cells, isKey) {
+			if cells := split(line, sep); len(cells) > 1 && fit(cells) {
 				return sep
 			}
 		}
 	}
-	return ','
+	return 0
 }
 
 // eachRecord visits the trimmed cells of the lines that have any text, and puts the line number on any error.

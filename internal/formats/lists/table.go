@@ -99,6 +99,9 @@ func (s *sheet) eachRow(visit func(row) error) error {
 			if s.key.named(header) < 0 {
 				return nil
 			}
+			if s.headed = true; s.key.vet != nil {
+				return s.key.vet(cells)
+			}
 			return doubts[line]
 		case key < 0:
 			if header = s.headerOf(above, line, cells, widest); repeatedName(header) != "" {

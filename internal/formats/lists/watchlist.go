@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -23,22 +22,42 @@ var watchlistColumns = []string{"destinations", "interval", "protocol", "port", 
 // remarkColumns are passed over. Any other name is refused, since it may be a misspelt one.
 var remarkColumns = []string{"", "note", "notes", "comment", "comments"}
 
+var watchlistKey = keyKind{
+	what:  "header of " + strings.Join(watchlistColumns, ","),
+	names: watchlistColumns[:1],
+	is:    namesDestinations,
+	inRow: func(cells []string) bool {
+		return slices.ContainsFunc(cells, func(cell string) bool {
+			interval, _ := time.ParseDuration(cell)
+			return namesDestinations(cell) || interval != 0
+		})
+	},
+	describes: func(names row) bool { return vetWatchlistHeader(names.header) != nil },
+	vet:       vetWatchlistHeader,
+}
+
+// namesDestinations holds for a prefix or a label, but not for the first cell of a spreadsheet's "sep=,".
+func namesDestinations(cell string) bool {
+	_, value, _ := strings.Cut(cell, "=")
+	return isPrefix(cell) || value != ""
+}
+
 func parseWatchlist(data []byte) (rows []*api.WatchlistRow, _ error) {
-	s, err := readSheet(data, keyKind{is: func(cell string) bool { return isPrefix(cell) || strings.Contains(cell, "=") }})
+	s, err := readSheet(data, watchlistKey)
 	if err != nil {
 		return nil, err
 	}
-	var header []string
-	err = s.eachRecord(func(_ int, cells []string) (err error) {
-		if header == nil {
-			header, err = watchlistHeader(cells)
-			return err
+	err = s.eachRow(func(r row) error {
+		if r.header == nil {
+			return cmp.Or(vetWatchlistHeader(r.cells), errors.New("the file has no header"))
 		}
-		r := row{header: header, cells: cells, separator: s.separator}
+		if _, comment := errors.AsType[*commentError](r.doubt); comment && r.key != len(r.cells)-1 {
+			r.doubt = nil // of the cells that are read, only a label can hold a #
+		}
 		rows = append(rows, &api.WatchlistRow{})
-		return cmp.Or(r.aligned(), readWatchlistRow(rows[len(rows)-1], r))
+		return cmp.Or(vetWatchlistHeader(r.header), r.aligned(), readWatchlistRow(rows[len(rows)-1], r))
 	})
-	if err == nil && header == nil {
+	if err == nil && rows == nil && !s.headed {
 		err = errors.New("the file is empty: a watchlist without rows still has its header")
 	}
 	if err == nil {
@@ -47,15 +66,14 @@ func parseWatchlist(data []byte) (rows []*api.WatchlistRow, _ error) {
 	return whole(rows, err)
 }
 
-func watchlistHeader(cells []string) (names []string, _ error) {
-	for _, cell := range cells {
-		name := wire.LabelName(cell)
-		if !slices.Contains(remarkColumns, name) && (!slices.Contains(watchlistColumns, name) || slices.Contains(names, name)) {
-			return nil, fmt.Errorf("%.80q is no column, or is there twice: begin with a header of %s", cell, strings.Join(watchlistColumns, ","))
+func vetWatchlistHeader(cells []string) error {
+	names := columnNames(cells)
+	for i, name := range names {
+		if !slices.Contains(remarkColumns, name) && (!slices.Contains(watchlistColumns, name) || slices.Contains(names[:i], name)) {
+			return fmt.Errorf("%.80q is no column, or is there twice: begin with a header of %s", cells[i], strings.Join(watchlistColumns, ","))
 		}
-		names = append(names, name)
 	}
-	return names, nil
+	return nil
 }
 
 func readWatchlistRow(out *api.WatchlistRow, r row) error {
@@ -79,7 +97,7 @@ func readWatchlistRow(out *api.WatchlistRow, r row) error {
 
 // positive reads a cell that may be empty.
 func positive(name, text string) (uint32, error) {
-	n, err := strconv.ParseUint(text, 10, 32)
+	n, err := parseWhole(text)
 	if text != "" && (err != nil || n == 0) {
 		return 0, fmt.Errorf("the %s %.80q is not a number above zero", name, text)
 	}

@@ -25,6 +25,10 @@ var badWatchlists = map[string]string{
 	"destinations,protocol,size\na=b,tcp,1400":      "a size needs the protocol icmp or udp",
 	"destinations,interval\ncustomer=acme":          "a row needs an interval",
 	"destinations,interval\ncustomer=Acme,30s,Inc.": "more cells than the header's",
+	"destination,interval\na=b,30s":                 `"destination" is no column`,
+	"destination,interval":                          "no header of destinations",
+	"acme,30s\ndestinations,interval":               `line 1: "acme" is no column`,
+	"destinations,protocol,port\na=b,tcp,443.5":     `the port "443.5" is not a number`,
 	"\n": "the file is empty",
 	"destinations,interval\n" + strings.Repeat("a=b,1h\n", 1001): "1000 rows at most",
 }
@@ -43,6 +47,14 @@ func TestAWatchlistMayComeFromASpreadsheet(t *testing.T) {
 		"destinations\tinterval\ncustomer=bank\t30s\n",
 		"destinations,interval,protocol,port,size\ncustomer=bank,30s\n,,,,\n  \n",
 		"Destinations,Interval,Notes,\r\ncustomer=bank,30s,by contract,\r\n",
+		"destinations,interval,notes\ncustomer=bank,30s,gold; ring first\n",
+		"destinations,interval,notes\ncustomer=bank,30s,gold\tring first\n",
+		"Watched destinations, by contract\n\ndestinations,interval\ncustomer=bank,30s\n",
+		"sep=,\ndestinations,interval\ncustomer=bank,30s\n",
+		"sep=;\ndestinations;interval;notes\ncustomer=bank;30s;gold, first\n",
+		"destinations,interval,protocol,port\ncustomer=bank,30s,tcp,443.0\n",
+		"destinations,interval\ncustomer=bank,30s\ndestinations,interval\n",
+		"destinations,interval,protocol,port\ncustomer=bank,30s # gold, first\n",
 	} {
 		if rows, err := parseWatchlist([]byte(text)); err != nil || len(rows) != 1 || rows[0].GetInterval().GetSeconds() != 30 {
 			t.Errorf("%q gives %v and %v", text, rows, err)
