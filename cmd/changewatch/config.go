@@ -95,9 +95,7 @@ func (c *checkConfigCmd) Run() error {
 		}
 	}
 	if file.Lists.Watchlist != "" {
-		if err := checkReserved(lists, cmp.Or(server.Budget, probe.DefaultBudget)); err != nil {
-			return fmt.Errorf("%s: %w", file.Lists.Watchlist, err)
-		}
+		tellReserved(file.Lists.Watchlist, lists, cmp.Or(server.Budget, probe.DefaultBudget))
 	}
 	for _, rule := range file.Alerts.Rules {
 		if slices.ContainsFunc(lists, func(l listsync.List) bool { return l.Lacks(rule.Labels) }) {
@@ -108,16 +106,16 @@ func (c *checkConfigCmd) Run() error {
 	return nil
 }
 
-// checkReserved says what the watchlist costs for the listed destinations. The cluster may have others, and other budgets.
-func checkReserved(lists []listsync.List, budget int) error {
+// tellReserved says what the watchlist costs for the listed destinations. Only the cluster can refuse it, since it may have others, and other budgets.
+func tellReserved(path string, lists []listsync.List, budget int) {
 	dests, probes := listsync.Reserved(lists)
 	share := probes / float64(budget)
 	cost := fmt.Sprintf("intervals of %s in `lists` reserve %.1f probes a second, which is %.1f%% of a budget of %d", show.Count(dests, "destination"), probes, 100*share, budget)
 	if share > watchlist.MostShare {
-		return fmt.Errorf("the %s, and only %.0f%% can be reserved", cost, 100*watchlist.MostShare)
+		fmt.Fprintf(os.Stderr, "Warning: %s: the %s, and only %.0f%% can be reserved. The cluster refuses it unless its budgets are higher.\n", path, cost, 100*watchlist.MostShare)
+		return
 	}
 	fmt.Printf("The %s.\n", cost)
-	return nil
 }
 
 func (c *checkConfigCmd) parse(command any) error {
