@@ -71,7 +71,7 @@ Probers of ICMP missed a filter on port 443. A second prober of TCP found it, bu
 Such flows come from 256 source ports that depend on the prober's own protocol, so that one filter on the TCP socket passes them all, and a second prober on the host none.
 A SYN takes no size: many hosts and firewalls drop one that has data, and a reset acknowledges the data too, which would hide the probe's number.
 Linux remembers a router's "fragmentation needed", and would then refuse every TTL of the path itself, so the socket is told to ignore that.
-IPv6's "packet too big" is not read, so there such a route goes dark at that router and is not shown as refused.
+IPv6's "packet too big" was at first [not read](bugs/packet-too-big-was-silence.md).
 
 A trace with other packets to a tracked destination must not become its route. One-off results used to be logged, and passed over because their paths were unknown. The leader now takes them out first.
 

@@ -262,6 +262,22 @@ func TestLabels(t *testing.T) {
 	})
 }
 
+func TestPacketTooBigIsARefusal(t *testing.T) {
+	dest, router := addr("2001:db8:1::7"), addr("2001:db8:2::9")
+	for _, shape := range []probe.Shape{{Size: 1500}, {Protocol: UDP, Port: 53, Size: 1500}} {
+		s, p := source(ICMP), Probe{Dest: dest, TTL: 7, ID: 0xabcd, Shape: &shape}
+		body, err := (&icmp.Message{Type: ipv6.ICMPTypePacketTooBig, Body: &icmp.PacketTooBig{MTU: 1400, Data: s.Append(nil, p)[:1232]}}).Marshal(nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		data := append(header{src: router, dst: s.V6, proto: protoICMP6}.append(nil, len(body)), body...)
+		expect(t, s.Flow, data, Reply{ID: p.ID, Dest: dest, From: router, Kind: Unreachable, Code: route.TooBig})
+	}
+	if r := (route.Route{Hops: []route.Addr{router}, Stop: route.Unreachable, Code: route.TooBig}); !r.Barred() {
+		t.Error("the router is taken to have lost its route")
+	}
+}
+
 func TestTunnel(t *testing.T) {
 	network, err := net.ListenPacket("udp", "127.0.0.1:0")
 	if err != nil {

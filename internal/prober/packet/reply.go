@@ -45,11 +45,16 @@ func (f Flow) Parse(b []byte) (Reply, bool) {
 			arrived.Dest, arrived.digest = route.Silent, be.Uint16(segment[digestAt:])
 		}
 		return arrived, be.Uint16(segment[4:]) == f.pings().SourcePort || f.isGuestPort(be.Uint16(segment[4:]))
-	case segment[0] == fam.expired && segment[1] == 0, segment[0] == fam.unreachable:
+	case segment[0] == fam.expired && segment[1] == 0, segment[0] == fam.unreachable, fam.tooBig(segment):
 		return f.parseError(h, segment)
 	}
 	return Reply{}, false
 }
+
+// tooBig reports whether a message is IPv6's Packet Too Big. IPv4 says that with a code of "unreachable".
+func (f *family) tooBig(icmp []byte) bool { return f.icmp == protoICMP6 && icmp[0] == typeTooBig }
+
+const typeTooBig = 2
 
 func (f Flow) parseError(h header, icmp []byte) (Reply, bool) {
 	fam, body := familyOf(h.dst), icmp[quoteSize:]
@@ -68,6 +73,8 @@ func (f Flow) parseError(h header, icmp []byte) (Reply, bool) {
 	switch {
 	case icmp[0] == fam.expired:
 		r.Kind = Expired
+	case fam.tooBig(icmp):
+		r.Kind, r.Code, r.Labels = Unreachable, route.TooBig, nil
 	case sent.Flow.Protocol == UDP && icmp[1] == fam.portCode:
 		r.Kind = Arrived
 	default:
