@@ -68,6 +68,26 @@ func TestListedPathsKeepTheirIntervalThroughAnEventAndAnElection(t *testing.T) {
 	})
 }
 
+func TestEditsOfTheWatchlistCostNoOtherPathItsTurn(t *testing.T) {
+	play(t, setup{vps: 1}, func(w *world) {
+		const interval = 30 * second
+		all := spread(30)
+		kept := all[10:20]
+		w.list(interval, kept...)
+		w.run(interval)
+		for _, dests := range [][]int{all[:20], all[10:], kept, all, all[5:20], all[10:25]} {
+			w.list(interval, dests...)
+			w.run(17 * second)
+		}
+		w.run(interval)
+		for _, d := range kept {
+			if n, longest := w.listedTraces(path{w.vps[0], d}, 0); longest > interval || n > 13 {
+				w.Errorf("destination %d had %d traces, and waited %v for one", d, n, longest)
+			}
+		}
+	})
+}
+
 func TestAWatchlistThatHasCeasedToFitStretchesAllItsIntervals(t *testing.T) {
 	play(t, setup{vps: 1}, func(w *world) {
 		dests := spread(30)

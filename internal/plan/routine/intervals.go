@@ -30,11 +30,17 @@ const (
 	lostAfter = 4 * time.Second
 	// catchUpShare of the budget is the most that they take after a pause.
 	catchUpShare = 1.5 * watchlist.MostShare
+	// An edit may put a path's trace off by slipShare of its interval. Beyond that it is also traced in its old slot.
+	slipShare = 0.05
+	// mostFormer bounds the laps that are kept for that.
+	mostFormer = 32
 )
 
 // intervals is one vantage point's part of the watchlist.
 type intervals struct {
 	laps []*lap
+	// former holds the laps that edits have replaced, until each has gone round once more.
+	former []*formerLap
 	// reserved is the share of the budget that they need, as of listed.
 	reserved float64
 	listed   route.Time
@@ -58,6 +64,57 @@ type lap struct {
 	size, period, offset int64
 	// next is the number of the first slot that has not been served.
 	next int64
+}
+
+// formerLap keeps an edit, which moves every slot, from costing a path its turn.
+type formerLap struct {
+	*lap
+	// owed has the paths that have had no trace since, and end is the slot after its last.
+	owed *roaring.Bitmap
+	end  int64
+}
+
+// slotOf returns the next slot of one of its paths.
+func (l *lap) slotOf(path uint32) int64 {
+	return l.next + (int64(l.paths.Rank(path))-1-l.next%l.size+l.size)%l.size
+}
+
+// retire keeps those of the old laps that no present one continues.
+func (w *intervals) retire(old []*lap) {
+	for _, o := range old {
+		if !slices.ContainsFunc(w.laps, func(l *lap) bool { return l.period == o.period && l.paths.Equals(o.paths) }) {
+			w.former = append(w.former, &formerLap{o, o.paths.Clone(), o.next + o.size})
+		}
+	}
+	w.former = slices.DeleteFunc(w.former, func(f *formerLap) bool { return f.next >= f.end })
+	w.former = slices.Delete(w.former, 0, max(len(w.former)-mostFormer, 0))
+}
+
+// nextOwed returns a path whose old slot has come, if it is still listed and its new one is far off.
+func (w *intervals) nextOwed(now route.Time) (routeset.Dest, bool) {
+	for _, f := range w.former {
+		for f.next < min(f.after(now), f.end) {
+			path, _ := f.paths.Select(uint32(f.next % f.size))
+			latest := f.due(f.next).Add(time.Duration(slipShare * float64(f.interval)))
+			f.next++
+			late := func(l *lap) bool { return l.paths.Contains(path) && l.due(l.slotOf(path)) > max(latest, now) }
+			if f.owed.Contains(path) && slices.ContainsFunc(w.laps, late) {
+				return routeset.Dest(path), true
+			}
+		}
+	}
+	return 0, false
+}
+
+// trace returns the task for a path's turn.
+func (w *intervals) trace(now route.Time, d routeset.Dest) spend.Task {
+	for _, f := range w.former {
+		f.owed.Remove(uint32(d))
+	}
+	t, awaited := spend.TraceTask(d, 0, probe.Watch), &listedTrace{dest: d, ordered: now}
+	t.Done = func(_ route.Time, f *shard.Finding) { awaited.ended, awaited.traced = true, f != nil }
+	w.awaited = append(w.awaited, awaited)
+	return t
 }
 
 // after returns the first slot after a time, and due a slot's time.
@@ -95,6 +152,7 @@ func (v *Beat) listLaps(now route.Time) {
 			l.next = l.after(old[i].due(old[i].next - 1))
 		}
 	}
+	w.retire(old)
 }
 
 func (v *Beat) nextListed(now route.Time) (spend.Task, bool) {
@@ -107,6 +165,9 @@ func (v *Beat) nextListed(now route.Time) (spend.Task, bool) {
 			return spend.TraceTask(first.dest, 0, probe.Watch), true
 		}
 	}
+	if d, owed := w.nextOwed(now); owed {
+		return w.trace(now, d), true
+	}
 	for _, l := range w.laps {
 		for l.next = max(l.next, l.after(now)-l.size); l.next < l.after(now); {
 			place, _ := l.paths.Select(uint32(l.next % l.size)) // which is under their number
@@ -115,10 +176,7 @@ func (v *Beat) nextListed(now route.Time) (spend.Task, bool) {
 			if measured, _ := v.Routes.Times(d); due < v.p.Start && v.Inherited(d) || due < v.p.Start.Add(-lastOrders) && measured >= due {
 				continue // that leader has had it traced
 			}
-			t, awaited := spend.TraceTask(d, 0, probe.Watch), &listedTrace{dest: d, ordered: now}
-			t.Done = func(_ route.Time, f *shard.Finding) { awaited.ended, awaited.traced = true, f != nil }
-			w.awaited = append(w.awaited, awaited)
-			return t, true
+			return w.trace(now, d), true
 		}
 	}
 	return spend.Task{}, false
