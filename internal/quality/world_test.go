@@ -31,6 +31,7 @@ type world struct {
 	t       *testing.T
 	random  *rand.Rand
 	shard   *shard.State
+	rows    *shard.MemRows
 	catalog *catalog.State
 	meter   *meter.Meter
 	state   quality.State
@@ -73,7 +74,7 @@ func newWorld(t *testing.T) *world {
 	state, rows := shard.NewInMemory()
 	state.Do(load, rows)
 	w.catalog.Do(labels)
-	w.shard, w.meter = state, meter.New(w.minute.Start())
+	w.shard, w.rows, w.meter = state, rows, meter.New(w.minute.Start())
 	return w.run(1)
 }
 

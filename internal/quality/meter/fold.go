@@ -131,7 +131,7 @@ func (f *fold) placeAll(table *routeset.Table, vp *shard.VantagePoint, samples [
 	}
 }
 
-// place files a sample under its way. That is not known if the route has been traced since, or is in doubt.
+// place files a sample under its way. That is not known if the route has changed since, or is in doubt.
 func (f *fold) place(table *routeset.Table, vp *shard.VantagePoint, d routeset.Dest, s *sample) {
 	var buf [route.MaxHops]routeset.HopID
 	hops, ending := vp.Routes.HopIDs(d, buf[:0])
@@ -139,7 +139,7 @@ func (f *fold) place(table *routeset.Table, vp *shard.VantagePoint, d routeset.D
 	if ending.Stop().Broken() || arrives && !ending.AtDest() || !arrives && hops[s.first-1] == 0 {
 		return
 	}
-	if measured, _ := vp.Routes.Times(d); measured > f.minute.Start()+route.Time(s.millis) {
+	if vp.MayHaveMoved(d, f.minute.Start()+route.Time(s.millis)) {
 		return
 	}
 	// The links from a router to its destinations count as one, like those to hops that never answer.

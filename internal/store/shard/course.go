@@ -252,3 +252,12 @@ func (a *applier) endCourses(vp *VantagePoint, paths *roaring.Bitmap) {
 		}
 	}
 }
+
+// MayHaveMoved reports whether a path may have had another route at a recent time. A trace of ours that found the same one since is no reason.
+func (v *VantagePoint) MayHaveMoved(d routeset.Dest, since route.Time) bool {
+	if measured, _ := v.Routes.Times(d); measured <= since {
+		return false
+	}
+	return v.Routes.Source(d) != routeset.Probed ||
+		v.courses.has(d) && slices.ContainsFunc(v.course(d)[1:], func(g leg) bool { return g.began > since && g.how != refined })
+}
