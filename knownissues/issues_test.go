@@ -25,6 +25,7 @@ var issues = map[string]show{
 	"seen-repair-called-unseen": score(hole, "false_unseen", 0, 200000, 200002, 200006, 200008, 200011, 200018, 200021, 200023, 200026, 200028, 200032, 200036, 200029, 200049, 200056),
 	"events-found-late":         score(flap, "reached_share", 1, 686),
 	"false-verified":            score("knownissues/drawn-5063.yaml", "false_verified", 0, 5063),
+	"other-packets-make-event":  goTest("internal/plan", "TestGivingAPathOtherPacketsMakesNoEvent"),
 	"false-events":              score("knownissues/stale.yaml", "false_events", 0, 409, 434, 450, 460, 462, 306, 330, 332, 343, 205, 234, 238, 247, 248, 250, 255, 33, 41, 43, 54, 3, 14, 213, 204, 218, 220, 226),
 	"doubts-linger":             score(flap, "not_current_but_true", 0, 686),
 	"multipath-starves":         goTest("internal/prober", "TestADeadGatewayOfSeveralWithManyDestinationsLeavesOtherPathsTheirShare"),
