@@ -65,12 +65,11 @@ func TestDrawnStories(t *testing.T) {
 	}
 }
 
-// Release 0.5.0 answered each of these wrongly.
 func TestPlainOutagesPageOnceAtTheirPlace(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each story takes seconds")
 	}
-	customers := []Customer{{Number: 0, Hosts: 60}, {Number: 1, Hosts: 3, Imported: true}, {Number: 2, Border: 1, Hosts: 12}}
+	customers := []Customer{{Number: 0, Hosts: 60}, {Number: 1, Hosts: 1, Imported: true}, {Number: 2, Border: 1, Hosts: 12}}
 	during := func(from, to time.Duration) []Span { return []Span{{from * time.Second, to * time.Second}} }
 	for name, s := range map[string]*Story{
 		"imported hosts go dark": {Faults: []Fault{{Kind: Hosts, At: 1, Stop: route.Dark, Spans: during(15, 120)}}},
