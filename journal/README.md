@@ -51,6 +51,7 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [One reading of a reply](one-reading.md)
 - [Roots, ripples and splits](roots.md)
 - [Whose path it is](attribution.md)
+- [Work in a planner's turn](work-in-a-turn.md)
 
 ## The model, which was built and not merged
 
@@ -106,6 +107,9 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [A path's past does not hang on its present route](a-paths-past.md)
 - [The catalog decides nothing, forgets into rows, and says how old it is](catalog.md)
 - [One order for destinations and vantage points](one-order-of-edits.md)
+- [Holding a replica's state to its log](one-log-one-state.md)
+- [Reading the history as it was when a round closed](history-as-it-was.md)
+- [Storing each path's outage](stored-spells.md)
 
 ## Replication and recovery
 
@@ -130,6 +134,9 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Settings that every server has, and the cluster has one of](servers-wishes.md)
 - [Securing a cluster with one key](security.md)
 - [Changing a cluster while it runs](changing-while-running.md)
+- [What an acknowledgement means](acknowledgements.md)
+- [Bringing replicas that differ back together](one-descent.md)
+- [What begins at cluster version 4](fourth-version.md)
 
 ## Load and scale
 
@@ -165,6 +172,10 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Read it rightly, or refuse it](lists.md)
 - [What counts as an event in RIPE Atlas data](atlas-events.md)
 - [Delay and loss, from probes already sent](delay-and-loss.md)
+- [A dark path is judged by where it breaks](judged-by-its-break.md)
+- ["Back" needs proof](proof-of-return.md)
+- [What lost hidden links have moved](hidden-detours.md)
+- [Areas, levels and IPv6's own topology](areas-and-topologies.md)
 
 ## The lab and the tests
 
@@ -195,3 +206,5 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [What belongs in the manual](manual.md)
 - [Open leads](open-leads.md)
 - [A simulator that replied late](late-simulator.md)
+- [A judge of pages](judge-of-pages.md)
+- [The fixes after 0.5.0, at full size](fixes-at-full-size.md)
