@@ -37,6 +37,8 @@ var issues = map[string]show{
 	"outage-waits-its-turn":       goTest("internal/plan", "TestANewBlackHoleAmidOtherWorkIsShownSoon"),
 	"stays-checked-late":          goTest("internal/lab/eval", "TestNoPathOfASmallNetworkWaitsForBudgetAfter45Seconds"),
 	"over-hop-cap":                goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
+	"rations-make-events":         score("knownissues/rationed.yaml", "false_events", 0, 3, 5, 6, 7),
+	"imports-reopen-event":        goTest("internal/plan", "TestOutOfDateImportsDoNotReopenARepairedEvent"),
 	"foreign-target-in-total":     goTest("internal/server/query", "TestAnEventsTotalLeavesOutAForeignRoutesTarget"),
 	"split-leaves-changes":        goTest("internal/plan", "TestAfterASplitAChangeNamesTheEventThatHasItsPath"),
 	"lost-lane-no-event":          goTest("internal/igp", "TestAHiddenLinkThatLosesOneIPVersionIsAnEvent"),
