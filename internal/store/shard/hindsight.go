@@ -55,6 +55,16 @@ func (a *applier) sealHistory(l *EventLedger) {
 	}
 }
 
+// sealEarlierRounds is for those that closed before the fourth version. Nothing noted their paths, so they may have held any.
+func (s *State) sealEarlierRounds() {
+	s.seal = seal{At: s.now, Version: s.version}
+	for _, vp := range s.vps {
+		paths := vp.Routes.Tracked().Clone()
+		paths.RunOptimize()
+		vp.Closings = &Closings{At: s.now, Paths: paths}
+	}
+}
+
 func spanOf(t route.Time) route.Time { return route.TimeOf(t.Std().Truncate(event.SettleAfter)) }
 
 // sparedUntil returns a time from before which a repeat replaces no other, since a closed round may have its round trips from that.

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/storetest"
 )
@@ -36,6 +38,32 @@ func TestAClosedRoundNeverChanges(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestARoundThatClosedBeforeAnUpgradeKeepsItsRoundTrips(t *testing.T) {
+	f := newFixture(t)
+	f.rules = roster.ThirdVersion
+	timed := func(at int) {
+		r := reached("A E C x")
+		f.traceOf("x", route.Trace{Route: r, At: second(at), Details: slices.Repeat([]route.Detail{{RTT: 1000}}, len(r.Hops))})
+	}
+	served := func() (details string) {
+		l, err := f.Ledger(1, 1)
+		f.ok(err)
+		f.ok(f.EventPaths(EventView{Ledger: l, Details: true}, f.VP("vp"), []routeset.Dest{f.dest("x")}, func(p EventPath) { details = fmt.Sprint(p.New.Details) }))
+		return details
+	}
+	f.loadAt(longBefore, "vp", "A B C x")
+	c := f.trace("A E C x", 10).Change
+	f.decide(Decisions{Fates: []Fate{{c.Key, InEvent, 1}}, Events: []EventUpdate{{
+		ID: 1, Round: 1, Began: second(10), Left: reached("B").Hops, Moves: []Move{f.moves(ledger.Pending, "x"), f.moves(ledger.Changed, "x")},
+	}}})
+	timed(20)
+	f.undo(1, 1, 60)
+	before := served()
+	f.rules = roster.FourthVersion
+	timed(90)
+	f.want(served(), before)
 }
 
 func TestALateImportChangesNoClosedRoundOfTheFirstFormat(t *testing.T) {

@@ -10,8 +10,8 @@ func (s *State) Follows(version int) bool {
 
 func (s *State) adopt(version int) {
 	if !s.Follows(version) {
-		if !s.Follows(roster.FourthVersion) && version >= roster.FourthVersion && len(s.days) > 0 { // for the rounds that have closed so far
-			s.seal = seal{At: s.now, Version: s.version}
+		if !s.Follows(roster.FourthVersion) && version >= roster.FourthVersion && len(s.days) > 0 {
+			s.sealEarlierRounds()
 		}
 		s.clusterVersion = version
 		s.recall.Done = s.recall.Done || version >= roster.FourthVersion && len(s.vps) == 0
