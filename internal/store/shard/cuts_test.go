@@ -191,17 +191,39 @@ func TestAnUpgradeKeepsEverySpell(t *testing.T) {
 	}
 }
 
-func TestEachSpellIsReportedOnce(t *testing.T) {
-	const outage = "trace a b D, trace a b D, "
-	p := newPathStory(t, roster.ThirdVersion)
-	p.play("trace a b z R, " + outage + "trace a b z R, " + outage + "upgrade, trace a b z R, " + outage + "trace a b z R, " + outage + "end")
-	var got []string
+func TestAnUpgradeRevivesNoSpellThatAnImportAndItsChecksHadEnded(t *testing.T) {
+	const outage = "trace a b U, trace a b U, "
+	for steps, want := range map[string]string{
+		"trace a b c z R, " + outage + "import a b c z R, check 4 z":                       "well [10s-30s]",
+		"trace a b c z R, " + outage + "import a b c z R, check 4 z, upgrade":              "well [10s-30s]",
+		"trace a b c e G, " + outage + "import a b c e G, check 4 e, upgrade":              "well [10s-30s]",
+		"trace a b c z R, " + outage + "import a b c z R, upgrade":                         "cut [10s-0s]",
+		"trace a b c z R, " + outage + "import a b c z R, check 3 b, upgrade":              "cut [10s-0s]",
+		"trace a b c z R, " + outage + "import a e U, check 1 a, upgrade":                  "cut [10s-0s]",
+		"trace a b c z R, " + outage + "import a b c z R, check 1 a, upgrade, trace a b U": "cut [10s-30s 50s-0s]",
+	} {
+		t.Run(steps, func(t *testing.T) {
+			p := newPathStory(t, roster.ThirdVersion)
+			p.play(steps)
+			p.want(fmt.Sprint(p.state(), " ", p.spans()), want)
+		})
+	}
+}
+
+func (p *pathStory) spans() (got []string) {
 	p.ok(p.Spells(p.VP("vp"), []routeset.Dest{p.dest("z")}, 0, func(_ routeset.Dest, spells []cutoff.Spell) {
 		for _, s := range spells {
 			got = append(got, fmt.Sprint(s.From.Sub(start), "-", max(s.To, start).Sub(start)))
 		}
 	}))
-	p.want(got, "[10s-30s 40s-1m0s 1m10s-1m30s 1m40s-0s]")
+	return got
+}
+
+func TestEachSpellIsReportedOnce(t *testing.T) {
+	const outage = "trace a b D, trace a b D, "
+	p := newPathStory(t, roster.ThirdVersion)
+	p.play("trace a b z R, " + outage + "trace a b z R, " + outage + "upgrade, trace a b z R, " + outage + "trace a b z R, " + outage + "end")
+	p.want(p.spans(), "[10s-30s 40s-1m0s 1m10s-1m30s 1m40s-0s]")
 }
 
 func TestASpellBeginsAfterTheLastCheckThatGotThrough(t *testing.T) {

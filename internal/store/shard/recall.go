@@ -58,6 +58,8 @@ type recalledCut struct {
 	From, Traced route.Time
 	Event        uint64
 	Paused       bool
+	// To is when it ended, if only an import and its checks show that.
+	To route.Time
 }
 
 // One entry looks at so many paths, and reads so many histories. The shard is held meanwhile.
@@ -85,6 +87,7 @@ func (s *State) Recall() (*Recalled, error) {
 		if c != nil {
 			found.Cuts = append(found.Cuts, recalledCut{
 				Dest: d, Usual: c.Usual.Route, Heard: c.Usual.Heard, Through: c.Usual.At, Last: c.Last, From: c.From, Traced: c.Traced, Event: c.Event, Paused: c.paused,
+				To: vp.endOfReplayed(d, c),
 			})
 		}
 	})
@@ -92,6 +95,19 @@ func (s *State) Recall() (*Recalled, error) {
 		return nil, err
 	}
 	return found, nil
+}
+
+// endOfReplayed returns the time of an import that had ended a spell and that checks have since agreed with, or zero.
+// A history has no checks, and a path that agrees with its route is not traced.
+func (v *VantagePoint) endOfReplayed(d routeset.Dest, c *cut) route.Time {
+	held := currentOf(v, d)
+	if _, checked := v.Routes.Times(d); held == nil || held.source == routeset.Probed || held.At <= c.Traced || checked <= held.At || v.questioned(d) {
+		return 0
+	}
+	if route.ReachOf(c.Usual.Route, held.Route) != route.AsFar {
+		return 0
+	}
+	return held.At
 }
 
 // mayBeCut goes by what is in memory. Before the second cluster version nothing noted that a path had been cut off.
@@ -118,6 +134,12 @@ func (a *applier) noteRecalled(r *Recalled) {
 		if vp.setCut(c.Dest, &cut{cutoff.Cut{Usual: usual, Last: c.Last, From: c.From, Traced: c.Traced, Event: c.Event}, paused}); len(c.Usual.Hops) > 0 {
 			vp.everCut.add(c.Dest)
 			vp.indexStored(c.Dest)
+		}
+		if c.To != 0 {
+			a.endCut(vp, c.Dest, c.To)
+			if held := currentOf(vp, c.Dest); held != nil && held.At == c.To { // our probes had got as far, so a further break is no guess
+				vp.Routes.SetDepth(c.Dest, max(vp.Routes.Depth(c.Dest), vp.depthOfImport(c.Dest, held, usual, held.Route)))
+			}
 		}
 	}
 	if a.recall.Dest = r.To; r.To == 0 {

@@ -55,7 +55,7 @@ func (s *State) OpenSpells(vp *VantagePoint, dests []routeset.Dest, visit func(r
 		}
 	}
 	return s.replay(vp, unrecalled, s.now, func(d routeset.Dest, _ []cutoff.Spell, open *cut) {
-		if open != nil && !open.paused {
+		if open != nil && !open.paused && vp.endOfReplayed(d, open) == 0 {
 			visit(d, open.Spell())
 		}
 	})
@@ -78,6 +78,7 @@ func (s *State) Spells(vp *VantagePoint, dests []routeset.Dest, since route.Time
 				})
 			} else if open != nil {
 				past = append(past, open.Spell())
+				past[len(past)-1].To = vp.endOfReplayed(d, open)
 			}
 			all[d] = append(past, all[d]...)
 		})
