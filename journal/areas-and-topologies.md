@@ -20,7 +20,7 @@ The way is found under each answer, and the shares are averaged. A router is sur
 | Read every prefix, and so which are passed on | Exact, but most of a BGP-LS table is prefixes, and a step does not say which one its tunnel goes to. Not built |
 | **Lanes, and each open answer tried** | Chosen |
 
-Routers and links are stored as arrays, which release 0.5.0 would refuse to see grow. Lanes go in keys beside them, which it passes over, so nothing waits for a cluster version.
+Routers and links are stored as arrays, which release 0.5.0 would refuse to see grow. Lanes go in keys beside them, which it passes over. They [wait for cluster version 4](bugs/upgrade-lost-links.md) all the same, or servers would infer different ways.
 
 ## Against real routers
 

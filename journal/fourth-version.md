@@ -35,3 +35,4 @@ The gates of [version 3](third-version.md) in `Apply` stay, since a log of that 
 | A hidden link's [next round may have other steps](bugs/hidden-flap-with-other-steps.md) | `Loss.Revisions` | It is a new event |
 | A prefix's [further origins](bugs/foreign-second-origin.md) | Rows before its own in the table of origins | They are dropped as the table is loaded |
 | A rule on foreign routes [ends by itself](foreign-routes.md#each-victim-and-each-rule) | `Posting.Ended`. Keys 8 to 10 of a kept route, and 9 to 11 of the alert's part, are stored anyway | It fires until the alert closes |
+| A topology's [lanes and roles](bugs/upgrade-lost-links.md) | Keys 5 and 6 of its record | It is stored as 0.5.0 reads it |

@@ -28,6 +28,7 @@ type core struct {
 	current int
 	docket  *igp.Docket
 	silent  []int
+	mixed   bool
 }
 
 // cluster is what the product sees of a core.

@@ -67,7 +67,7 @@ func (s *Topologies) take(ctx context.Context, o bgpls.Offer, from inventory.Hea
 		return now, err
 	}
 	from.At, err = s.Change(ctx, inventory.TopologyKey, func(now route.Time, old []byte) ([]byte, error) {
-		return follow(old, last, o.Topology, o.By, from.Source, now)
+		return s.follow(old, last, o.Topology, o.By, from.Source, now)
 	})
 	if err != nil {
 		return 0, err
@@ -86,9 +86,15 @@ func follows(last inventory.Heard, source string, heard, now route.Time) bool {
 }
 
 // follow returns the record that a topology makes of the last. A link that has left while that was stale is a fault all the same.
-func follow(old []byte, last inventory.Heard, t igp.Topology, by igp.Witness, source string, now route.Time) (_ []byte, err error) {
+func (s *Topologies) follow(old []byte, last inventory.Heard, t igp.Topology, by igp.Witness, source string, now route.Time) (_ []byte, err error) {
 	var r igp.Record
 	_ = codec.Unmarshal(old, &r) // there may be none
+	if source == loaded {
+		r = r.ComparableTo(t)
+	}
+	if s.Host.Mixed() { // or servers would infer different ways
+		t = t.Flat()
+	}
 	if source != last.Source {
 		by = min(by, igp.Dump) // the other may have known more areas
 	}
