@@ -3,7 +3,7 @@
 // The restored servers keep calling the old ones. One that has seen those work is only a copy, as in a drill, and takes no writes until it is restarted.
 // If a prober comes first, the restored cluster has replaced them. They then serve nothing, until an operator says otherwise.
 // But if they have kept as many probers as it has had, it was a drill out of their reach, and is a copy after all.
-// The calls may reach another restore instead. Of the two, the one that gives way by the same rules is a copy.
+// The calls may reach another restore instead. The one that came into use first then counts as the old one, whichever calls, and the loser is a copy.
 package succession
 
 import (
@@ -44,6 +44,8 @@ type Call struct {
 	Probers int        `cbor:"5,keyasint,omitempty"`
 	// Cluster is the caller's. Servers of 0.5.0 do not say.
 	Cluster uint64 `cbor:"6,keyasint,omitempty"`
+	// Stayed is how many probers the caller has kept since a Reply's Since, or zero until one has made it count them.
+	Stayed int `cbor:"7,keyasint,omitempty"`
 }
 
 // Reply is empty unless the server is of that cluster, or has taken its place. Its members may have changed since the backup.
@@ -52,6 +54,8 @@ type Reply struct {
 	Members []string `cbor:"2,keyasint,omitempty"`
 	// Kept is set if the server refuses to be replaced, to the number of probers that have stayed with it.
 	Kept int `cbor:"3,keyasint,omitempty"`
+	// Since is set by a restore that came into use after the caller. Kept is then how many probers have come to it.
+	Since route.Time `cbor:"4,keyasint,omitempty"`
 }
 
 // View is what a server knows of its own cluster.
@@ -106,6 +110,9 @@ type Watch struct {
 	rival  string
 	// until is when being Replaced lapses.
 	until time.Duration
+	// challenger is another restore whose claim this server could not judge. It is a Copy until doubted.
+	challenger string
+	doubted    time.Duration
 	// foreign says that an old address has answered with another key, and that no prober has come. It is then most likely a drill.
 	foreign bool
 	// outnumbered says that a rival had as many probers.
@@ -130,6 +137,17 @@ func (w *Watch) Recall() error {
 
 // Role returns the cluster's role and, unless that is Sole, what to tell an operator.
 func (w *Watch) Role() (Role, string) {
+	role, why := w.verdict()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if role == Sole && w.Now() < w.doubted {
+		return Copy, fmt.Sprintf("Another restore of this cluster's source is in use, at %s, so this one takes no writes or results until they have compared their probers.", w.challenger)
+	}
+	return role, why
+}
+
+// verdict is Role, but for a claim that has yet to be judged.
+func (w *Watch) verdict() (Role, string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
@@ -152,13 +170,13 @@ func (w *Watch) Looked() bool {
 }
 
 func (w *Watch) yield(role Role, rival string, until time.Duration) {
-	was, _ := w.Role()
+	was, _ := w.verdict()
 	w.mu.Lock()
 	if was <= role && w.until != forever {
 		w.role, w.rival, w.until = role, rival, until
 	}
 	w.mu.Unlock()
-	if _, why := w.Role(); was < role {
+	if _, why := w.verdict(); was < role {
 		w.Log.Warn(why)
 	}
 }
@@ -172,7 +190,7 @@ func (w *Watch) Answer(ctx context.Context, call *Call) (*Reply, error) {
 	case own.Source == call.Source:
 		return w.answerTwin(ctx, own, call), nil
 	case own.Keyed && !call.Replaces: // restored twice over, or founded anew. It may be no relation, so neither is stopped once in use
-		role, _ := w.Role()
+		role, _ := w.verdict()
 		return &Reply{Works: own.Works && role != Copy, Members: own.Members}, nil
 	}
 	return &Reply{}, nil
@@ -211,18 +229,31 @@ func (w *Watch) answerHeir(ctx context.Context, own View, call *Call) *Reply {
 
 // answerTwin answers another restore of the cluster that this one came from.
 func (w *Watch) answerTwin(ctx context.Context, own View, call *Call) *Reply {
-	role, _ := w.Role()
+	role, _ := w.verdict()
 	reply := &Reply{Works: own.Works && role != Copy, Members: own.Members}
-	if !call.Replaces || !reply.Works {
+	if !call.Replaces || role == Copy {
 		return reply
 	}
-	kept, sure := w.Kept(ctx, max(call.Since, own.Since))
-	if kept >= max(call.Probers, 1) {
-		reply.Kept = kept
-	} else if sure {
-		w.mu.Lock()
-		w.outnumbered = true
-		w.mu.Unlock()
+	count, needed, sure := 0, max(call.Probers, 1), false
+	switch {
+	case !own.Works:
+	case own.Since > call.Since:
+		counting, cancel := context.WithTimeout(ctx, callEvery/2) // which leaves time to answer
+		defer cancel()
+		came, err := w.Came(counting, own.Since)
+		count, needed, sure, reply.Since = max(came, 1), call.Stayed+1, err == nil, own.Since // it is in use, so one has come
+	default:
+		count, sure = w.Kept(ctx, call.Since)
+	}
+	if count >= needed {
+		reply.Kept = count
+		return reply
+	}
+	w.mu.Lock()
+	w.challenger, w.doubted = call.From, w.Now()+heardFor // or it would take writes from its election to the next call
+	w.outnumbered = w.outnumbered || sure
+	w.mu.Unlock()
+	if sure {
 		w.yield(Copy, call.From, 0)
 	}
 	return reply
@@ -234,7 +265,7 @@ func (w *Watch) Run(ctx context.Context) {
 		own, next := w.View(), time.After(poll)
 		if own.Cluster != 0 {
 			next = time.After(callEvery) // from the round's start, since an address that is silent takes all of it
-			if answered := w.round(ctx, own); own.Source == 0 || own.For > calledFor && !answered {
+			if answered := w.round(ctx, own, 0); own.Source == 0 || own.For > calledFor && !answered {
 				return
 			}
 		}
@@ -245,17 +276,25 @@ func (w *Watch) Run(ctx context.Context) {
 	}
 }
 
-// round reports whether any old server answered.
-func (w *Watch) round(ctx context.Context, own View) (answered bool) {
-	answered, kept, rival := w.callAll(ctx, own)
+// round reports whether any old server answered. Stayed is as in Call.
+func (w *Watch) round(ctx context.Context, own View, stayed int) (answered bool) {
+	answered, most, rival := w.callAll(ctx, own, stayed)
 	var outnumbered bool
-	if kept > 0 {
+	kept := most.Kept
+	if kept > 0 && most.Since != 0 {
+		count, sure := w.Kept(ctx, most.Since)
+		if count >= kept && count > stayed {
+			return w.round(ctx, own, count)
+		}
+		outnumbered = sure
+		w.yield(Copy, rival, 0)
+	} else if kept > 0 {
 		counting, cancel := context.WithTimeout(ctx, callEvery)
 		defer cancel()
 		came, err := w.Came(counting, own.Since)
 		if err == nil && came > kept && came > w.came {
 			w.came = came
-			return w.round(ctx, own)
+			return w.round(ctx, own, stayed)
 		}
 		outnumbered = err == nil // with no count, it gives way until the next round
 		w.yield(Copy, rival, 0)
@@ -268,12 +307,12 @@ func (w *Watch) round(ctx context.Context, own View) (answered bool) {
 	return answered
 }
 
-// callAll calls each old server once. It returns the most probers that one has kept, and which.
-func (w *Watch) callAll(ctx context.Context, own View) (answered bool, kept int, rival string) {
+// callAll calls each old server once. It returns the reply of the one that has kept the most probers, and which that is.
+func (w *Watch) callAll(ctx context.Context, own View, stayed int) (answered bool, most Reply, rival string) {
 	ctx, cancel := context.WithTimeout(ctx, callEvery)
 	defer cancel()
 	w.mu.Lock()
-	call := &Call{Source: own.Source, Cluster: own.Cluster, From: own.Name, Replaces: own.InUse && !w.outnumbered, Since: own.Since, Probers: w.came}
+	call := &Call{Source: own.Source, Cluster: own.Cluster, From: own.Name, Replaces: own.InUse && !w.outnumbered, Since: own.Since, Probers: w.came, Stayed: stayed}
 	w.mu.Unlock()
 	w.members = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.members, own.SourceMembers))))
 	replies := make([]*Reply, len(w.members))
@@ -293,12 +332,12 @@ func (w *Watch) callAll(ctx context.Context, own View) (answered bool, kept int,
 		if answered = true; r.Works && !own.InUse {
 			w.yield(Copy, w.members[i], 0)
 		}
-		if r.Kept > kept {
-			kept, rival = r.Kept, w.members[i]
+		if r.Kept > most.Kept {
+			most, rival = *r, w.members[i]
 		}
 		w.members = append(w.members, r.Members...)
 	}
-	return answered, kept, rival
+	return answered, most, rival
 }
 
 func (w *Watch) noteForeign(own View, failures error) {

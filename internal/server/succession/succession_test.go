@@ -214,6 +214,63 @@ func TestOfTwoRestoresOfOneClusterOneTakesWrites(t *testing.T) {
 	}
 }
 
+// Each may have had probers that no longer call it. Only the one at the old address is called.
+func TestTheLaterOfTwoRestoresIsTheNewOneWhicheverCalls(t *testing.T) {
+	for seed := range uint64(200) {
+		draw := rand.New(rand.NewPCG(seed, 0))
+		synctest.Test(t, func(t *testing.T) {
+			w, names := &world{servers: map[string]*Watch{}}, []string{"a", "spare"}
+			draw.Shuffle(2, func(i, j int) { names[i], names[j] = names[j], names[i] })
+			var twins [2]*Watch
+			var came, kept [2]int
+			for i, name := range names {
+				came[i] = 1 + draw.IntN(4)
+				kept[i] = draw.IntN(came[i] + 1)
+				twins[i] = w.add(func() View {
+					return View{Name: name, Cluster: uint64(2 + i), Works: true, Members: []string{name}, Source: 1, SourceMembers: []string{"a"}, InUse: true, Since: route.Time(1 + i)}
+				})
+				twins[i].Kept = func(context.Context, route.Time) (int, bool) { return kept[i], true }
+				twins[i].Came = func(context.Context, route.Time) (int, error) { return came[i], nil }
+			}
+			for _, s := range twins {
+				go s.Run(t.Context())
+			}
+			want := []Role{Sole, Copy}
+			if came[1] > kept[0] {
+				want = []Role{Copy, Sole}
+			}
+			for _, after := range []time.Duration{poll, time.Minute} {
+				if time.Sleep(after); !slices.Equal(roles(twins[:]...), want) {
+					t.Errorf("seed %d: at %v, %v came and %v stayed, and after %v the roles are %v", seed, names, came, kept, after, roles(twins[:]...))
+				}
+			}
+		})
+	}
+}
+
+func TestARestoreThatIsStartingTakesNoWritesUntilItHasJudgedAClaim(t *testing.T) {
+	for kept, want := range [][]Role{{Copy, Sole}, {Sole, Copy}} {
+		synctest.Test(t, func(t *testing.T) {
+			var works atomic.Bool
+			w := &world{servers: map[string]*Watch{}}
+			starting := w.add(func() View {
+				return View{Name: "a", Cluster: 3, Source: 1, Works: works.Load(), Members: []string{"a"}, InUse: true}
+			})
+			live := w.add(restored(true, 0))
+			starting.Kept = func(context.Context, route.Time) (int, bool) { return kept, true }
+			live.Came = func(context.Context, route.Time) (int, error) { return 1, nil }
+			go live.Run(t.Context())
+			time.Sleep(callEvery / 2)
+			if works.Store(true); !slices.Equal(roles(starting, live), []Role{Copy, Sole}) {
+				t.Errorf("at its election the roles are %v", roles(starting, live))
+			}
+			if time.Sleep(heardFor); !slices.Equal(roles(starting, live), want) {
+				t.Errorf("once it has counted %d probers, the roles are %v", kept, roles(starting, live))
+			}
+		})
+	}
+}
+
 func TestARestoreIsACopyBesideAnyClusterWithItsKeyAtTheOldAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{servers: map[string]*Watch{}}
