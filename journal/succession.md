@@ -33,7 +33,7 @@ But then a restart of the live cluster, or a cut of 10 s, let servers that *knew
 So a server that has a quorum, and has counted its probers at every shard's leader, now notes the verdict in the file `replaced`, and only an operator deletes that. A verdict that rests on less still lapses. A server without a quorum can take no writes anyway.
 
 An old cluster that started could take writes until the next call. Calls now begin each second, where a silent address used to make that two. Servers that start together listen for 2 s before they elect anyone, so they are told in time.
-We also built a wait of 2 s before a leader's first acknowledgement. Its test passed without it in 15 runs of 15, which is how we found that the listening already does that. It was taken out.
+We also built a wait of 2 s before a leader's first acknowledgement. Its test passed without it in 15 runs of 15, so we took it out. That was a wrong guess: [a server that starts last does not listen](bugs/last-survivor-takes-writes.md), and the wait is back. Only a leader that has just started pays for it.
 
 ## When both have probers
 
@@ -59,7 +59,7 @@ A [second restore](bugs/second-restore-takes-writes.md) calls the old addresses 
 
 | Who answers | What follows |
 |---|---|
-| Another restore of the same cluster | The same rules, but the loser is a copy and not replaced, since a drill on the old machines should be readable. Its probers count from when it came into use, or a week-old drill would beat a new production |
+| Another restore of the same cluster | The same rules, but the loser is a copy and not replaced, since a drill on the old machines should be readable. The one that came into use first is the old one, [whichever calls](bugs/dead-restore-ousts-live.md), or a week-old drill would beat a new production |
 | Any other cluster with the same key | A restore that is not in use yet becomes a copy. That covers a backup from two restores ago. Once in use neither stops the other, since old machines may have become a staging cluster |
 
 We first planned a tie-break for two restores that call each other. A copy does not claim to work, so only calls that cross make both yield, and that is safe.

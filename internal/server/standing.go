@@ -76,7 +76,10 @@ func (s *Server) byStanding(next http.Handler) http.Handler {
 }
 
 // mayAcknowledge is a leader's own check, since the server that passed a call on may not have been told.
-func (s *Server) mayAcknowledge(context.Context) error { return s.refusalBeyond(succession.Copy) }
+// Nor may one that has only just started: if the others were waiting for it, it is elected at once.
+func (s *Server) mayAcknowledge(ctx context.Context) error {
+	return cmp.Or(holdWhile(ctx, func() bool { return !s.succession.Listened() }), s.refusalBeyond(succession.Copy))
+}
 
 // stillStanding judges each answer as it leaves, which ends the streams that were open.
 type stillStanding struct{ *Server }

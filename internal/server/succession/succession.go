@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -25,8 +26,9 @@ import (
 )
 
 const (
-	// callEvery is half of the time for which a cluster listens when it starts, so that it is told before it can take a write.
 	callEvery = time.Second
+	// listenFor is how long after its start a server has had a call, if any is coming.
+	listenFor = 2 * callEvery
 	// heardFor outlasts a restart, and a few calls that fail.
 	heardFor = 10 * time.Second
 	// calledFor is how long a cluster that is in use calls addresses at which no old server answers. They may be given to others.
@@ -103,6 +105,8 @@ type Watch struct {
 	// File is where the server notes that it was replaced.
 	File string
 
+	listened atomic.Pointer[time.Duration]
+
 	mu sync.Mutex
 	// looked says that the old servers have been called once, or that there are none.
 	looked bool
@@ -167,6 +171,13 @@ func (w *Watch) Looked() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.looked
+}
+
+// Listened reports whether the server has served for long enough to have been told, if its cluster is replaced.
+// That counts from Run, since opening a large disk takes seconds in which no call is answered.
+func (w *Watch) Listened() bool {
+	at := w.listened.Load()
+	return at != nil && w.Now() >= *at
 }
 
 func (w *Watch) yield(role Role, rival string, until time.Duration) {
@@ -261,6 +272,7 @@ func (w *Watch) answerTwin(ctx context.Context, own View, call *Call) *Reply {
 
 // Run calls the old servers until ctx ends, or there is no more need.
 func (w *Watch) Run(ctx context.Context) {
+	w.listened.Store(new(w.Now() + listenFor))
 	for ctx.Err() == nil {
 		own, next := w.View(), time.After(poll)
 		if own.Cluster != 0 {
@@ -354,7 +366,7 @@ func (w *Watch) mayAlert() bool {
 	role, _ := w.Role()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return role == Sole && w.looked && !w.foreign
+	return role == Sole && w.looked && !w.foreign && w.Listened()
 }
 
 // WhileSole runs work whenever the cluster is Sole, and no drill, and ends its context when it no longer is. It returns once ctx has ended.
