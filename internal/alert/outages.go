@@ -220,6 +220,9 @@ func (a *Alert) takeParts(o *Outage) (more bool) {
 
 // raise pages for a new outage, under the alert that is about it already, if there is one.
 func (s *State) raise(cfg Config, look *Look, o *Outage) {
+	if slices.ContainsFunc(s.Alerts, func(a *Alert) bool { return a.Closed == 0 && a.firesForOutage(o.Rule) && a.claims(o) }) {
+		return // another server's look has paged since this one began. The next finds whatever that left out
+	}
 	a := s.following(o.Event)
 	if a == nil || a.Closed != 0 {
 		i := slices.IndexFunc(s.Alerts, func(a *Alert) bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +24,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert/recovery"
 	"changewatch.dev/changewatch/internal/alert/summons"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -309,5 +311,35 @@ func TestWhatIsNotBackDoesNotDependOnThePagesSize(t *testing.T) {
 func TestARecoveryTellsThePresumedFromTheTraced(t *testing.T) {
 	if r := halfTraced(t).recovery(); r.GetBack()-r.GetPresumed() != 180 || r.GetMostAway() < 0.1 || r.GetMostAway() > 0.25 {
 		t.Errorf("180 of 200 were traced back, and it is %v", r)
+	}
+}
+
+func TestALostRouteIsNotTheWorkOfALinkThatStillPassesPaths(t *testing.T) {
+	home := []int{1, 2, 3, 4, 99}
+	for name, c := range map[string]struct {
+		own        string
+		end        []int
+		lost, want int
+	}{
+		"it is inside our network":      {"192.0.2.0/29", []int{1}, 3, 0},
+		"it passes none":                {"192.0.2.0/29", []int{1}, 20, 20},
+		"the router before it refuses":  {"192.0.2.0/29", []int{1, 2}, 3, 3},
+		"it leads to our border router": {"192.0.2.0/30", []int{1}, 3, 3},
+		"it is another network's":       {"192.0.2.0/31", []int{1}, 3, 3},
+	} {
+		s, origins := newStory(t, 20), &asn.Table{}
+		origins.Add(netip.MustParsePrefix("192.0.2.0/24"), 2)
+		origins.Add(netip.MustParsePrefix(c.own), 1)
+		s.Catalog.Do(&catalog.Entry{Origins: origins})
+		_, err := s.keeper.SetNetworks(t.Context(), &api.SetNetworksRequest{Networks: []*api.Network{{Asn: 1, Relation: api.Relation_RELATION_OWN}}})
+		s.check(err)
+		for i, p := range s.paths {
+			if p.old, p.now = hosttest.Way(1, home...), hosttest.Way(1, home...); i < c.lost {
+				p.now = s.way(c.end)
+			}
+		}
+		if got := s.end(); int(got.GetPaths()) != c.want {
+			t.Errorf("if %s, the count is %v", name, got)
+		}
 	}
 }

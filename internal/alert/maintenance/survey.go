@@ -35,6 +35,8 @@ type work struct {
 	area  alert.Area
 	// through is its public hops, if it can be told by those.
 	through string
+	// passing are the hops by which some of the paths through those get to their destinations now.
+	passing map[route.Addr]bool
 	// ever has the size of each event that it has covered at some time.
 	ever map[uint64]uint32
 	// unseen and cut are by vantage point.
@@ -75,14 +77,49 @@ func (w *work) left(vp string, old, now route.Route) bool {
 	named := slices.Contains(w.GetVantagePoints(), vp)
 	var places []alert.Place
 	for i, hop := range old.Hops {
-		if hop.Answers() && !now.Crosses(hop) {
-			places = append(places, w.whose.LinkInto(old.Hops[max(i-1, 0)], hop)...)
+		before, next := old.Hops[max(i-1, 0)], old.At(i+2)
+		switch {
+		case !hop.Answers() || now.Crosses(hop):
+		case !w.cleared(before, hop, next, now):
+			places = append(places, w.whose.LinkInto(before, hop)...)
+		case !w.ours(next, old.At(i+3)): // the routes that a border router learns may be what is lost
+			places = append(places, w.whose.RouterAt(hop))
 		}
 	}
 	if now.Stop.Broken() && now.Last().Answers() {
 		places = append(places, w.whose.RouterAt(now.Last()))
 	}
 	return named && !w.area.Private || slices.ContainsFunc(places, func(p alert.Place) bool { return (named || !p.Addr.Local()) && w.area.Has(p) })
+}
+
+// cleared reports whether a path's route is lost well before a link of our own that still passes others. Some of the Internet's always are.
+func (w *work) cleared(before, hop, next route.Addr, now route.Route) bool {
+	lost := now.Stop == route.Unreachable && !now.Barred() && before.Answers() && !now.Crosses(before)
+	return lost && w.passing[hop] && !hop.Local() && w.ours(before, hop) && w.ours(hop, next)
+}
+
+func (w *work) ours(hop, next route.Addr) bool { return w.whose.Ours(w.whose.OwnerOf(hop, next).AS) }
+
+func (d *Keeper) addPassing(ctx context.Context, w *work) error {
+	const drawn = 256
+	if w.through == "" || len(w.whose.Networks.Own) == 0 {
+		return nil
+	}
+	req := &api.ListPathsRequest{Through: w.through}
+	all, err := d.Host.CountPaths(ctx, req)
+	if all.GetPaths() == 0 {
+		return err
+	}
+	req.Routes, req.OneIn, w.passing = true, all.GetPaths()/drawn, map[route.Addr]bool{}
+	sample, err := host.Draw(ctx, d.Host.ListPaths, req, drawn)
+	for _, p := range sample {
+		if way := host.HopsOf(p.GetRoute()); p.GetCurrent() && !p.GetImported() && way.Stop == route.Reached {
+			for _, hop := range way.Hops {
+				w.passing[hop] = true
+			}
+		}
+	}
+	return err
 }
 
 // survey gathers what a window's events do not show.
@@ -101,6 +138,9 @@ func (d *Keeper) survey(ctx context.Context, window *alert.Window) (*work, error
 		return nil, err
 	}
 	if err := d.addExpired(ctx, w); err != nil {
+		return nil, err
+	}
+	if err := d.addPassing(ctx, w); err != nil {
 		return nil, err
 	}
 	lostAt, err := d.addCut(ctx, w, now)

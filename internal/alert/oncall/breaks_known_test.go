@@ -9,6 +9,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/server/wire"
 )
 
 func TestARerouteIsSparedAnOutageElsewhereOfMostOfItsPaths(t *testing.T) {
@@ -26,4 +27,23 @@ func TestARerouteIsSparedAnOutageElsewhereOfMostOfItsPaths(t *testing.T) {
 	if got := d.GetAll().GetUnreachable(); err != nil || got != 0 {
 		t.Errorf("it has %d unreachable (%v)", got, err)
 	}
+}
+
+func TestAWindowOnACustomersPortExcusesNoBlackHoleAtOneSitesGateway(t *testing.T) {
+	s := story{}.stage(t)
+	way := wayTo(0, 0, 0)
+	if err := s.plan(&api.Window{Hops: way[3:4], AllowUnreachable: true}); err != nil {
+		t.Fatal(err)
+	}
+	s.truth = map[*api.Path]*api.Route{}
+	for i := range pathsEach {
+		way := wayTo(0, i, 0)
+		home := &api.Route{Hops: way, Stop: api.Stop_STOP_REACHED, MeasuredAt: wire.Stamp(s.now)}
+		s.move("ams", 1, home, &api.Route{Hops: way[:1], Stop: api.Stop_STOP_DARK, MeasuredAt: wire.Stamp(s.now.Add(time.Second))})
+		s.paths[i].Destination = way[len(way)-1]
+		s.loose = append(s.loose, &api.Path{VantagePoint: "fra", Destination: way[len(way)-1], OldRoute: home, Route: home})
+	}
+	s.event.Cause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_ROUTER, Ends: []*api.Suspect{{Address: way[0], RouterOnly: true}}}
+	s.run(2 * time.Minute)
+	s.expect("opened")
 }

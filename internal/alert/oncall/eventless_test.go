@@ -1,6 +1,7 @@
 package oncall
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
+	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
 
@@ -316,4 +318,32 @@ func TestAPortThatFlapsPagesOnceThoughItMakesASecondEvent(t *testing.T) {
 			t.Errorf("with the second event at %s, the webhook is told %q", blamed, got)
 		}
 	}
+}
+
+// overtaken has something happen in the midst of each look.
+type overtaken struct {
+	*scene
+	meanwhile func()
+}
+
+func (o overtaken) CutOff(ctx context.Context, f *api.PathFilter, oneIn uint32) (cutoff.Set, error) {
+	o.meanwhile()
+	return o.scene.CutOff(ctx, f, oneIn)
+}
+
+func TestAnOutageWithNoEventPagesOnceThoughTwoLeadersLooksOverlap(t *testing.T) {
+	s := newScene(t, bank)
+	s.vanish(1, 2)
+	old := s.watcher
+	s.failOver()
+	s.now++
+	s.watcher.Host = overtaken{s, func() { // the old leader's look began just before
+		s.now--
+		if err := old.step(t.Context()); err != nil {
+			t.Error(err)
+		}
+		s.now++
+	}}
+	s.run(time.Minute + pastHold)
+	s.expect("opened")
 }
