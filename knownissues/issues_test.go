@@ -54,6 +54,8 @@ var issues = map[string]show{
 	"partial-repair-new-event":   goTest("internal/plan", "TestThePathsThatAPartialRepairLeavesAwayAreNoNewEvent"),
 	"new-leader-gives-no-orders": goTest("internal/plan", "TestANewLeadersFirstDecisionDoesNotWaitForALargeAtlas"),
 	"rehashed-flows-missed":      goTest("internal/plan", "TestRehashedFlowsAreAlwaysFound"),
+	"window-excuses-gateway":     goTest("internal/alert/oncall", "TestAWindowOnACustomersPortExcusesNoBlackHoleAtOneSitesGateway"),
+	"small-fault-pages-by-link":  goTest("internal/alert/oncall", "TestARouterThatDropsAFewPathsFromTwoLinksPagesOnce"),
 	"reroute-keeps-large-outage": goTest("internal/alert/oncall", "TestARerouteIsSparedAnOutageElsewhereOfMostOfItsPaths"),
 	"small-failure-unseen":       goTest("internal/plan", "TestASmallFailureOnALargeOpenEventsPathsIsShown"),
 	"long-link-stays-slow":       goTest("internal/quality", "TestALongLinkEndsByItsRepairThoughItsWaysAreNew"),

@@ -47,3 +47,15 @@ func TestAWindowOnACustomersPortExcusesNoBlackHoleAtOneSitesGateway(t *testing.T
 	s.run(2 * time.Minute)
 	s.expect("opened")
 }
+
+func TestARouterThatDropsAFewPathsFromTwoLinksPagesOnce(t *testing.T) {
+	s := newScene(t, cut)
+	ports := []*api.Interface{{Address: "192.0.2.3", Router: "core", Name: "west"}, {Address: "192.0.2.7", Router: "core", Name: "east"}}
+	if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {
+		t.Fatal(err)
+	}
+	s.vanish(5, 2)
+	s.vanish(5, 6)
+	s.run(time.Minute)
+	s.expect("opened")
+}
