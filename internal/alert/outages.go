@@ -220,8 +220,8 @@ func (a *Alert) takeParts(o *Outage) (more bool) {
 
 // raise pages for a new outage, under the alert that is about it already, if there is one.
 func (s *State) raise(cfg Config, look *Look, o *Outage) {
-	if slices.ContainsFunc(s.Alerts, func(a *Alert) bool { return a.Closed == 0 && a.firesForOutage(o.Rule) && a.claims(o) }) {
-		return // another server's look has paged since this one began. The next finds whatever that left out
+	if slices.ContainsFunc(s.Alerts, func(a *Alert) bool { return a.overtook(look, o.Rule) && a.claims(o) }) {
+		return // the next look finds whatever that left out
 	}
 	a := s.following(o.Event)
 	if a == nil || a.Closed != 0 {
@@ -244,6 +244,12 @@ func (s *State) raise(cfg Config, look *Look, o *Outage) {
 	if !a.firesForOutage(o.Rule) { // as it may by another server's look
 		s.page(cfg, look, a, o)
 	}
+}
+
+// overtook reports whether another server has paged under a rule since a look read the state. A look has an outage for each alert that it knew of.
+func (a *Alert) overtook(look *Look, rule string) bool {
+	return a.Closed == 0 && a.firesForOutage(rule) && a.Postings[rule].Tally.At < look.At &&
+		!slices.ContainsFunc(look.Outages, func(o *Outage) bool { return o.Alert == a.ID && o.Rule == rule })
 }
 
 func (a *Alert) claims(o *Outage) bool {

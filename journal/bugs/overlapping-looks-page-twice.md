@@ -6,6 +6,7 @@
 
 **Cause.** The new leader read the state, and then the old leader's page was committed. `Advance` drops only a look that is older than the last, so the new leader raised the outage again. An event's id had kept that from happening to outages that have one.
 
-**Fix.** `raise` does nothing if an alert already fires under the rule and claims most of the paths. Only a look at an old state can call those new, so the next look pages for any that are left.
+**Fix.** `raise` does nothing if an alert that the look did not know of fires under the rule, and claims most of the paths. The next look pages for any that are left.
+A first version went by any such alert, known or not, and broke `TestASumOutlivesTheStepWhoseAlertCarriesIt`.
 
 **Test.** `TestAnOutageWithNoEventPagesOnceThoughTwoLeadersLooksOverlap`.
