@@ -3,6 +3,7 @@ package prober
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"changewatch.dev/changewatch/internal/prober/packet"
 	"changewatch.dev/changewatch/internal/prober/probe"
@@ -40,5 +41,24 @@ func TestAOneOffTraceWithOtherPacketsSaysNothingOfTheTrackedPath(t *testing.T) {
 	}
 	if got := w.measure(trace(path("A B"))).Route; !got.Equal(path("A B")) {
 		t.Errorf("the path's own route is then %v", got)
+	}
+}
+
+// No ping may vouch for the host, so its silence must outlast several steps of a ration that others share.
+func TestAHostThatIsBrieflyOutOfRepliesToAPortIsNotDark(t *testing.T) {
+	for spent := time.Second; spent <= 3500*time.Millisecond; spent += time.Second / 2 {
+		w := warmWorld(t)
+		refilled := w.now + spent
+		w.answer = func(p packet.Probe) packet.Reply {
+			if w.now < refilled {
+				return along(path("A B C"))(p)
+			}
+			return along(path("A B C Z"))(p)
+		}
+		o := trace(path("A B C Z"))
+		o.Shape = &probe.Shape{Protocol: packet.UDP, Port: 53}
+		if got := w.measure(o).Route; !got.Equal(path("A B C Z")) {
+			t.Errorf("with no reply for %v the route is %v", spent, got)
+		}
 	}
 }

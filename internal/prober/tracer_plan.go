@@ -16,6 +16,8 @@ const (
 	// darkSpan is the least time over which they are sent. A router that has used up its ration of replies is
 	// silent for the rest of that second, and a reply by satellite takes most of one.
 	darkSpan = 900 * time.Millisecond
+	// hostSpan takes its place for a host that rations its replies, if no ping may ask it. All who probe it may share that ration.
+	hostSpan = 4 * darkSpan
 	// longestRun is the longest silent run that is crossed when the destination is known to lie beyond it.
 	longestRun = 16
 	// samples is how many packets ask a TTL that has had two addresses, to tell a change from balancing by packet.
@@ -349,17 +351,24 @@ func (t *tracer) planWitnesses(ahead int) (reach int) {
 	return reach
 }
 
-// planVigil draws a witness's silence out over darkSpan.
+// planVigil draws a witness's silence out over darkSpan, or hostSpan.
 func (t *tracer) planVigil(witness int) {
 	h := &t.hops[witness]
 	if h.sent == 0 {
 		return
 	}
 	t.witness = witness
-	if h.lastSent-h.firstSent < darkSpan {
+	span := darkSpan
+	if t.waitsForHost() {
+		span = hostSpan
+	}
+	if h.lastSent-h.firstSent < span {
 		t.ask(witness, int(h.sent)+1)
 	}
 }
+
+// waitsForHost reports whether only the destination is silent, and may be out of replies to the only packets that count.
+func (t *tracer) waitsForHost() bool { return t.pings && !t.mayPing }
 
 // planRepeats sends the packets that are owed to hops which have answered already.
 func (t *tracer) planRepeats() {

@@ -11,3 +11,5 @@
 **What failed.** At first that change began from the spell's usual route, which was the detour. After the undo the pool took it for an echo of the return, and dropped it. It now begins from the last whole route through the hop where the path stops.
 
 **Test.** `TestAListedPathsBreakDuringARerouteOutlivesAnElectionOrAnUndo`.
+
+**What is left.** Such an event is dated by the trace that took the break up, 45 s late, so an outage of 2m1s closed as one of 1m19s (`listed-break-dated-late`). That time is also the change's age, by which it is sighted. The stored change stays `not_spreading`, with or without an election.

@@ -10,4 +10,4 @@
 
 **Test.** `TestOtherPacketsDoNotVouchForThoseThatAPathIsTrackedBy`.
 
-**Cost.** A host that is out of replies to UDP, and that no other tracked address shows to be so, now goes dark on such a row.
+**Cost.** A host that is out of replies to UDP for [some seconds](listed-udp-host-goes-dark.md), and that no other tracked address shows to be so, now goes dark on such a row.
