@@ -32,6 +32,8 @@ var issues = map[string]show{
 	"repair-shown-as-event":       goTest("internal/plan", "TestAThirdWayThatALinksRepairTakesForSecondsIsNoEvent"),
 	"stories-on-lucky-seeds":      goTest("internal/plan", "TestStoriesHoldOnTwentySeeds"),
 	"open-after-repair":           goTest("internal/plan", "TestALinkIsSeenMendedThoughALaterChangeKeepsItsPathsAway"),
+	"listed-busy-host-goes-dark":  goTest("internal/prober", "TestABusyHostThatIsTrackedByAPortIsNeverDark"),
+	"listed-break-dated-late":     goTest("internal/plan", "TestAListedPathsBreakKeepsItsTimeThroughAnElection"),
 	"rationing-host-goes-dark":    goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":        goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
 	"outage-waits-its-turn":       goTest("internal/plan", "TestANewBlackHoleAmidOtherWorkIsShownSoon"),
