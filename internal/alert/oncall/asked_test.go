@@ -25,6 +25,7 @@ func (crossed) Crossing(_ context.Context, place border.Place, _ func(*api.Cause
 }
 
 func TestARouterWithAPrivateLoopbackNeedsNoVantagePoint(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t)
 	s.watcher.Host = crossed{s}
 	ports := []*api.Interface{{Address: "10.0.0.1", Router: "br", Name: "lo0"}, {Address: "192.0.2.6", Router: "br", Name: "a"}, {Address: "192.0.2.9", Router: "br", Name: "b"}}
@@ -67,6 +68,7 @@ func (s inTransit) ListEvents(_ context.Context, req *api.ListEventsRequest) (*a
 }
 
 func TestAReportOnAnASCountsWhatSurelyHappenedInIt(t *testing.T) {
+	sideBySide(t)
 	for presence, want := range map[api.Presence]float64{api.Presence_PRESENCE_SURELY: 20, api.Presence_PRESENCE_PERHAPS: 0} {
 		s := newScene(t)
 		s.watcher.Host = inTransit{s, presence}
@@ -80,6 +82,7 @@ func TestAReportOnAnASCountsWhatSurelyHappenedInIt(t *testing.T) {
 }
 
 func TestAnOwnerThatIsGuessedIsNotSurelyAtFault(t *testing.T) {
+	sideBySide(t)
 	at, _ := newProvider(t).watcher.Presence(t.Context(), "", 2)
 	if got := at(causeOf("LINK r100 p140 >70")); got != api.Presence_PRESENCE_PERHAPS {
 		t.Errorf("an exchange's address before the peer's gives %v", got)
@@ -98,6 +101,7 @@ func (s halfWatched) GetEvent(ctx context.Context, req *api.GetEventRequest) (*a
 }
 
 func TestAPostMortemSaysWhatWasNotWatched(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t)
 	s.watcher.Host = halfWatched{s}
 	s.move("ams", 20, s.way(2, 3, 99), s.way(2, 4, 99))

@@ -24,6 +24,7 @@ func (s *scene) expectOwnAlert() {
 }
 
 func TestADarkPathIsNotToldAsTheRerouteThatMovedItEarlier(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	s.truth = map[*api.Path]*api.Route{}
 	s.move("ams", 100, s.way(farHome...), s.way(farDetour...))
@@ -35,6 +36,7 @@ func TestADarkPathIsNotToldAsTheRerouteThatMovedItEarlier(t *testing.T) {
 }
 
 func TestADarkPathIsNotToldAsTheRerouteThatMovesItLater(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	dark := s.vanish(1, 2)[0]
 	s.run(time.Minute)
@@ -46,6 +48,7 @@ func TestADarkPathIsNotToldAsTheRerouteThatMovesItLater(t *testing.T) {
 }
 
 func TestARerouteThatCutsNothingOffIsNoPartOfAnOutage(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	s.move("ams", 100, s.way(farHome...), s.way(farDetour...))
 	s.run(time.Minute)
@@ -58,6 +61,7 @@ func TestARerouteThatCutsNothingOffIsNoPartOfAnOutage(t *testing.T) {
 }
 
 func TestAPathThatARerouteCutsOffIsToldAsItsEvent(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	s.truth = map[*api.Path]*api.Route{}
 	s.move("ams", 1, s.way(farHome...), s.way(1))
@@ -69,6 +73,7 @@ func TestAPathThatARerouteCutsOffIsToldAsItsEvent(t *testing.T) {
 }
 
 func TestAHeadlineCountsEveryPathThatIsMeasuredAsCutOff(t *testing.T) {
+	sideBySide(t)
 	for phase := time.Duration(0); phase < describeEvery; phase += 2 * time.Second {
 		s := newScene(t, alert.Rule{Name: "cut", MinUnreachable: 10})
 		s.truth = map[*api.Path]*api.Route{}
@@ -90,6 +95,7 @@ func TestAHeadlineCountsEveryPathThatIsMeasuredAsCutOff(t *testing.T) {
 }
 
 func TestAnOutageJustAfterAReroutesRepairIsNotToldAsTheReroute(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	s.watcher.Host, s.truth = twoEvents{scene: s}, map[*api.Path]*api.Route{}
 	s.move("ams", 3, s.way(farHome...), s.way(farDetour...))
@@ -138,6 +144,7 @@ var quietOfDrains = map[string]func(*testing.T) *scene{
 }
 
 func TestAQuietRerouteHidesNoBlackHoleElsewhereThatBeginsWithIt(t *testing.T) {
+	sideBySide(t)
 	for name, begin := range quietOfDrains {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t)
@@ -156,6 +163,7 @@ func TestAQuietRerouteHidesNoBlackHoleElsewhereThatBeginsWithIt(t *testing.T) {
 }
 
 func TestAQuietRerouteHidesNoOutageElsewhereThatIsLargeOrRefused(t *testing.T) {
+	sideBySide(t)
 	for name, begin := range quietOfDrains {
 		for stop, paths := range map[api.Stop]int{api.Stop_STOP_DARK: 10, api.Stop_STOP_UNREACHABLE: 3} {
 			t.Run(name+" "+api.Name(stop), func(t *testing.T) {
@@ -168,6 +176,7 @@ func TestAQuietRerouteHidesNoOutageElsewhereThatIsLargeOrRefused(t *testing.T) {
 }
 
 func TestAnOutageIsNotToldAsTheRerouteThatBeginsWithIt(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	s.drainAndCut(3, api.Stop_STOP_DARK, 2, 7, 66)
 	if summary := s.expect("opened")[0].GetSummary(); !strings.Contains(summary, "192.0.2.66") {
@@ -176,6 +185,7 @@ func TestAnOutageIsNotToldAsTheRerouteThatBeginsWithIt(t *testing.T) {
 }
 
 func TestARoutersWindowExcusesItsSingleHomedCustomer(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	if err := s.plan(&api.Window{Hops: []string{"192.0.2.8"}, AllowUnreachable: true}); err != nil {
 		t.Fatal(err)
@@ -191,6 +201,7 @@ func TestARoutersWindowExcusesItsSingleHomedCustomer(t *testing.T) {
 }
 
 func TestAWindowKeepsItsEventAsACustomerReturnsByTheBackup(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, alert.Rule{Name: "moved", MinPaths: 5})
 	if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: []*api.Interface{{Address: "192.0.2.21", PrefixLength: 30, Router: "br", Name: "to-beta"}}}); err != nil {
 		t.Fatal(err)
@@ -206,6 +217,7 @@ func TestAWindowKeepsItsEventAsACustomerReturnsByTheBackup(t *testing.T) {
 }
 
 func TestARoundIsSparedTheOutagesElsewhere(t *testing.T) {
+	sideBySide(t)
 	for want, end := range map[uint32][]int{0: {2, 7}, 3: {2}} { // the link from 2 to 6 is drained, and 7 is another port of 6's router
 		s := newScene(t)
 		s.move("ams", 30, s.way(2, 6, 66, 70, 99), s.way(2, 7, 66, 70, 99))
@@ -228,6 +240,7 @@ func TestARoundIsSparedTheOutagesElsewhere(t *testing.T) {
 }
 
 func TestARouterThatDropsReroutedPathsIsStillTheirPlace(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	dark := s.way(2, 7, 66, 70)
 	dark.Stop = api.Stop_STOP_DARK
@@ -241,6 +254,7 @@ func TestARouterThatDropsReroutedPathsIsStillTheirPlace(t *testing.T) {
 }
 
 func TestAWindowOnACustomersPortExcusesItsLostRoutesWithNoEvent(t *testing.T) {
+	sideBySide(t)
 	for customer, want := range map[int]string{0: "", 1: "opened"} {
 		s := story{}.stage(t)
 		if err := s.plan(&api.Window{Hops: wayTo(0, 0, 0)[3:4], AllowUnreachable: true}); err != nil {

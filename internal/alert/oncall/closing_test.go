@@ -14,6 +14,7 @@ import (
 )
 
 func TestOtherPathsReturnSaysNothingOfThoseOnlyPredictedToBeCutOff(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.refuse("fra", 6)
 	s.refuse("ams", 30)
@@ -31,6 +32,7 @@ func TestOtherPathsReturnSaysNothingOfThoseOnlyPredictedToBeCutOff(t *testing.T)
 }
 
 func TestATraceThatFallsSilentAtTheBreakShowsNoReturn(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.refuse("ams", 10)
 	fade := func(hops ...int) {
@@ -60,6 +62,7 @@ func TestATraceThatFallsSilentAtTheBreakShowsNoReturn(t *testing.T) {
 }
 
 func TestTimeInWhichNothingIsProbedIsNoPartOfTheHold(t *testing.T) {
+	sideBySide(t)
 	for name, outage := range map[string]func(*scene){
 		"no quorum": func(s *scene) { s.now = s.now.Add(alert.DefaultHold) },
 		"a restart": func(s *scene) { s.now, s.watcher = s.now.Add(alert.DefaultHold), &watcher{Desk: s.watcher.Desk} },
@@ -86,6 +89,7 @@ func TestTimeInWhichNothingIsProbedIsNoPartOfTheHold(t *testing.T) {
 }
 
 func TestARuleThatASilentShardHidIsToldAfterAnothersAlertHasClosed(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut, alert.Rule{Name: "own", VantagePoint: "fra", MinUnreachable: 5})
 	s.refuse("ams", 10)
 	s.refuse("fra", 10)
@@ -115,6 +119,7 @@ func (s *scene) sequel(paths []*api.Path) {
 }
 
 func TestPathsThatARepairLeftCutOffPageOnce(t *testing.T) {
+	sideBySide(t)
 	for name, c := range map[string]struct {
 		then func(*scene)
 		want string

@@ -15,6 +15,7 @@ import (
 )
 
 func TestPathsAreNotSlowerThanALinkThatHadSlowed(t *testing.T) {
+	sideBySide(t)
 	for verdict, slower := range map[quality.Verdict]bool{quality.Usual: true, quality.Here: false} {
 		s := newScene(t)
 		timed := func(via int, rtt time.Duration) (*api.Route, route.Addr) {

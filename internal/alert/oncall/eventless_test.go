@@ -44,6 +44,7 @@ func (s *scene) failOver() {
 var bank = alert.Rule{Name: "bank", Prefix: "198.51.100.0/24", MinUnreachable: 1}
 
 func TestOneConfirmedDarkPathPagesARuleThatAsksForOne(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	dark := s.vanish(1, 2)
 	s.run(time.Minute)
@@ -59,6 +60,7 @@ func TestOneConfirmedDarkPathPagesARuleThatAsksForOne(t *testing.T) {
 }
 
 func TestAPathThatOneTraceFoundDarkPagesNobody(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	s.repair(s.vanish(20, 2))
 	s.run(time.Minute)
@@ -66,6 +68,7 @@ func TestAPathThatOneTraceFoundDarkPagesNobody(t *testing.T) {
 }
 
 func TestAnOutageWithNoEventPagesOnceUnderAFailoverEveryEightSeconds(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, alert.Rule{Name: "cut", MinUnreachable: 10})
 	for range 20 {
 		s.vanish(3, 2)
@@ -78,6 +81,7 @@ func TestAnOutageWithNoEventPagesOnceUnderAFailoverEveryEightSeconds(t *testing.
 }
 
 func TestAnOutagesAlertFollowsTheEventThatIsFoundForIt(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut, alert.Rule{Name: "moved", MinPaths: 5})
 	s.vanish(10, 2)
 	s.run(time.Minute)
@@ -94,6 +98,7 @@ func TestAnOutagesAlertFollowsTheEventThatIsFoundForIt(t *testing.T) {
 }
 
 func TestScatteredDarkHostsAddUpOnlyUnderARuleThatNamesThem(t *testing.T) {
+	sideBySide(t)
 	for prefix, want := range map[string]string{"": "", "198.51.100.0/24": "opened"} {
 		s := newScene(t, alert.Rule{Name: "cut", Prefix: prefix, MinUnreachable: 5})
 		for i := range 6 {
@@ -105,6 +110,7 @@ func TestScatteredDarkHostsAddUpOnlyUnderARuleThatNamesThem(t *testing.T) {
 }
 
 func TestAHostThatHasGoneHidesNoLaterOutage(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	s.vanish(1, 2)
 	s.run(time.Minute)
@@ -115,6 +121,7 @@ func TestAHostThatHasGoneHidesNoLaterOutage(t *testing.T) {
 }
 
 func TestAWindowExcusesAnOutageWithNoEventUntilItEnds(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	if err := s.plan(&api.Window{Hops: []string{"192.0.2.3"}, AllowUnreachable: true}); err != nil {
 		t.Fatal(err)
@@ -128,6 +135,7 @@ func TestAWindowExcusesAnOutageWithNoEventUntilItEnds(t *testing.T) {
 }
 
 func TestAnOutageThatTheLastReleaseToldOfDoesNotPageAgain(t *testing.T) {
+	sideBySide(t)
 	s := secondHole(t, 2, cut)
 	for range 3 { // it drops what it does not know each time that it leads
 		s.edit(func(state *alert.State) {
@@ -150,6 +158,7 @@ func TestAnOutageThatTheLastReleaseToldOfDoesNotPageAgain(t *testing.T) {
 }
 
 func TestTwoRulesThatRelapseWithinSecondsPageOnce(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut, alert.Rule{Name: "own", VantagePoint: "fra", MinUnreachable: 5}, alert.Rule{Name: "moved", MinPaths: 5})
 	s.refuse("ams", 10)
 	s.refuse("fra", 10)
@@ -170,6 +179,7 @@ func TestTwoRulesThatRelapseWithinSecondsPageOnce(t *testing.T) {
 }
 
 func TestHostsThatKeepGoingAwayRaiseOnlySoManyAlerts(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	for i := range 20 {
 		s.vanish(1, 10+2*i)
@@ -182,6 +192,7 @@ func TestHostsThatKeepGoingAwayRaiseOnlySoManyAlerts(t *testing.T) {
 }
 
 func TestOutagesWithNoEventThatAreFoundTogetherPageOnceForEachPlace(t *testing.T) {
+	sideBySide(t)
 	for router, want := range map[int]string{2: "opened", 6: "opened opened"} {
 		s := newScene(t, cut)
 		s.vanish(5, 2)
@@ -192,6 +203,7 @@ func TestOutagesWithNoEventThatAreFoundTogetherPageOnceForEachPlace(t *testing.T
 }
 
 func TestAPathThatFlapsSlowlyPagesTwiceAtMost(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	p := s.vanish(1, 2)[0]
 	for range 4 {
@@ -205,6 +217,7 @@ func TestAPathThatFlapsSlowlyPagesTwiceAtMost(t *testing.T) {
 }
 
 func TestAPathThatPagedHidesNoEventOnAnotherLinkOfItsRouter(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, alert.Rule{Name: "any", MinUnreachable: 1})
 	s.watcher.Host = twoEvents{s, 100}
 	small := s.vanish(1, 2)
@@ -216,6 +229,7 @@ func TestAPathThatPagedHidesNoEventOnAnotherLinkOfItsRouter(t *testing.T) {
 }
 
 func TestHostsOfOneNetworkThatGoAwayOneByOnePageNobody(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.origin = 64500
 	for i := range 8 {
@@ -233,6 +247,7 @@ func TestHostsOfOneNetworkThatGoAwayOneByOnePageNobody(t *testing.T) {
 }
 
 func TestAHostThatIsDownHidesNoLaterEventThatCrossesItsPath(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	down := s.vanish(1, 6)
 	s.run(80 * time.Second)
@@ -251,6 +266,7 @@ func TestAHostThatIsDownHidesNoLaterEventThatCrossesItsPath(t *testing.T) {
 }
 
 func TestADeadHostsAlertDoesNotTakeALaterOutageOfAnotherRule(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, alert.Rule{Name: "host", VantagePoint: "ams", MinUnreachable: 1}, alert.Rule{Name: "large", MinUnreachable: 20})
 	down := s.vanish(1, 6)[0]
 	down.OldRoute.Hops = s.way(1, 2, 3, 6, 7, 99).GetHops()
@@ -266,6 +282,7 @@ func TestADeadHostsAlertDoesNotTakeALaterOutageOfAnotherRule(t *testing.T) {
 }
 
 func TestTwoRulesShareAPageOnlyForOnePlace(t *testing.T) {
+	sideBySide(t)
 	for router, want := range map[int]string{2: "opened updated", 6: "opened opened"} {
 		s := newScene(t, alert.Rule{Name: "bank", VantagePoint: "ams", MinUnreachable: 1}, alert.Rule{Name: "shop", VantagePoint: "fra", MinUnreachable: 1})
 		s.vanish(1, 2)
@@ -281,6 +298,7 @@ func TestTwoRulesShareAPageOnlyForOnePlace(t *testing.T) {
 }
 
 func TestAWebhookThatIsAddedDuringAnOutageIsToldOfIt(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	cfg := s.watcher.setup.Load()
 	cfg.Receivers[0].Name = "old"
@@ -294,6 +312,7 @@ func TestAWebhookThatIsAddedDuringAnOutageIsToldOfIt(t *testing.T) {
 }
 
 func TestAPortThatFlapsPagesOnceThoughItMakesASecondEvent(t *testing.T) {
+	sideBySide(t)
 	for blamed, want := range map[string]string{"LINK r3 p4": "opened", "LINK r2 p3": "opened opened"} {
 		s := newScene(t, cut)
 		s.move("ams", 10, s.way(2, 3, 4, 5, 99), s.way(2))
@@ -332,6 +351,7 @@ func (o overtaken) CutOff(ctx context.Context, f *api.PathFilter, oneIn uint32) 
 }
 
 func TestAnOutageWithNoEventPagesOnceThoughTwoLeadersLooksOverlap(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, bank)
 	s.vanish(1, 2)
 	old := s.watcher

@@ -156,6 +156,7 @@ func (h *hijacks) look() {
 }
 
 func TestEachVictimIsToldAndClearedInRandomStories(t *testing.T) {
+	sideBySide(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			h, random := newHijacks(t), rand.New(rand.NewPCG(seed, 0))

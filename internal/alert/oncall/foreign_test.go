@@ -117,6 +117,7 @@ func (b *edge) added(want string) {
 }
 
 func TestAForeignMoreSpecificIsToldOnceAndProbedWhileItLasts(t *testing.T) {
+	sideBySide(t)
 	b := newEdge(t, alert.Config{Receivers: []alert.Receiver{{Name: "am", Alertmanager: "x"}}})
 	b.announce("10.0.0.0/24", 5, 666)
 	b.pass(20 * time.Second)
@@ -156,6 +157,7 @@ func TestAForeignMoreSpecificIsToldOnceAndProbedWhileItLasts(t *testing.T) {
 }
 
 func TestWhichRoutesAreForeign(t *testing.T) {
+	sideBySide(t)
 	strict := []foreign.Expected{{AS: 7, Origins: []route.ASN{77}, Upstreams: []route.ASN{5}}}
 	for name, c := range map[string]struct {
 		routes   string // each is a prefix, an upstream and an origin
@@ -206,6 +208,7 @@ func TestWhichRoutesAreForeign(t *testing.T) {
 }
 
 func TestAnUpstreamIsRememberedUnlessItIsAccused(t *testing.T) {
+	sideBySide(t)
 	b := newEdge(t, alert.Config{})
 	b.announce("10.1.0.0/16", 5, 7)
 	b.found.Routes[0].Early = true
@@ -228,6 +231,7 @@ func TestAnUpstreamIsRememberedUnlessItIsAccused(t *testing.T) {
 }
 
 func TestARouteThatComesAndGoesWithinTheWaitIsNoNews(t *testing.T) {
+	sideBySide(t)
 	b := newEdge(t, alert.Config{})
 	b.announce("10.1.0.0/16", 5, 666)
 	if disputed, _ := b.sentry.Disputed(t.Context()); !disputed(b.found.Routes[0].Prefix) || disputed(netip.MustParsePrefix("10.2.0.0/16")) {
@@ -240,6 +244,7 @@ func TestARouteThatComesAndGoesWithinTheWaitIsNoNews(t *testing.T) {
 }
 
 func TestOnlyAWholeFeedGivesTheAllClear(t *testing.T) {
+	sideBySide(t)
 	routers := []netip.Addr{transit.Router}
 	for name, c := range map[string]struct {
 		meanwhile asn.Findings
@@ -278,6 +283,7 @@ func TestOnlyAWholeFeedGivesTheAllClear(t *testing.T) {
 }
 
 func TestALeakIsOneBoundedAlertWithFewTargets(t *testing.T) {
+	sideBySide(t)
 	b := newEdge(t, alert.Config{})
 	for i := range 100_000 {
 		b.announce(fmt.Sprintf("10.%d.%d.%d/25", 16+i>>9, i>>1&255, i&1<<7), 5, route.ASN(1000+i%5000))
@@ -301,6 +307,7 @@ func TestALeakIsOneBoundedAlertWithFewTargets(t *testing.T) {
 }
 
 func TestALaterStrangerHasItsOwnAlertAndAFurtherCustomerAnUpdate(t *testing.T) {
+	sideBySide(t)
 	b := newEdge(t, alert.Config{})
 	b.announce("10.1.0.0/16", 5, 666)
 	b.pass(2 * time.Minute)
@@ -314,6 +321,7 @@ func TestALaterStrangerHasItsOwnAlertAndAFurtherCustomerAnUpdate(t *testing.T) {
 }
 
 func TestARuleOnForeignRoutesTakesTheDefaultsPlace(t *testing.T) {
+	sideBySide(t)
 	b := newEdge(t, alert.Config{Rules: []alert.Rule{{Name: "bank", MinForeignPrefixes: 2, Labels: map[string]string{"customer": "bank"}, Severity: "critical"}}})
 	if len(b.cfg.InForce()) != len(alert.DefaultRules) {
 		t.Error("it has put out the rules on events")
@@ -331,6 +339,7 @@ func TestARuleOnForeignRoutesTakesTheDefaultsPlace(t *testing.T) {
 }
 
 func TestATargetRespectsExclusionsAndPeople(t *testing.T) {
+	sideBySide(t)
 	b := newEdge(t, alert.Config{})
 	b.catalog.Do(&catalog.Entry{Rules: &catalog.RuleChange{Exclude: []netip.Prefix{netip.MustParsePrefix("10.1.0.0/16")}}})
 	for n := 1; n <= 3; n++ {
@@ -349,6 +358,7 @@ func TestATargetRespectsExclusionsAndPeople(t *testing.T) {
 }
 
 func TestATargetIsNobodysDestination(t *testing.T) {
+	sideBySide(t)
 	b := newEdge(t, alert.Config{})
 	b.imported = "10.1.0.1"
 	b.announce("10.1.0.0/24", 5, 666)
@@ -363,6 +373,7 @@ func TestATargetIsNobodysDestination(t *testing.T) {
 }
 
 func TestEachOriginOfAPrefixIsExpected(t *testing.T) {
+	sideBySide(t)
 	b, origins, loaded := newEdge(t, alert.Config{}), &asn.Table{}, &asn.Table{}
 	origins.Add(netip.MustParsePrefix("198.19.0.0/24"), 8)
 	origins.AddFurther(netip.MustParsePrefix("198.19.0.0/24"), 50)
@@ -380,6 +391,7 @@ func TestEachOriginOfAPrefixIsExpected(t *testing.T) {
 }
 
 func TestEachOfManyVictimsIsListedInSomeNotice(t *testing.T) {
+	sideBySide(t)
 	b, req := newEdge(t, alert.Config{}), &api.UpdateDestinationsRequest{}
 	for i := range 200 {
 		req.Add = append(req.Add, &api.Destination{Address: fmt.Sprint("198.19.2.", i+1), Labels: map[string]string{"customer": fmt.Sprint("c", i)}})

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAStepOfUnderASixteenthOfARuleCompletesItsSum(t *testing.T) {
+	sideBySide(t)
 	s := secondHole(t, 2, alert.Rule{Name: "large", MinUnreachable: 176})
 	s.move("ams", 160, s.paths[0].GetOldRoute(), s.paths[0].GetNewRoute())
 	s.run(time.Minute)
@@ -19,6 +20,7 @@ func TestAStepOfUnderASixteenthOfARuleCompletesItsSum(t *testing.T) {
 }
 
 func TestPathsThatAreOnlyInferredPageOnceTracesBearThemOut(t *testing.T) {
+	sideBySide(t)
 	for want, c := range map[string]struct {
 		measured int
 		truth    []int
@@ -45,6 +47,7 @@ func TestPathsThatAreOnlyInferredPageOnceTracesBearThemOut(t *testing.T) {
 }
 
 func TestASecondFaultInTheHoldPagesThoughItsPathsWereNeverSeenBack(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.undoUnseen(10)
 	s.run(5 * time.Second)
@@ -61,6 +64,7 @@ func TestASecondFaultInTheHoldPagesThoughItsPathsWereNeverSeenBack(t *testing.T)
 }
 
 func TestExcludingThePathsOfAnOpenEventEndsTheirOutage(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.refuse("ams", 10)
 	s.run(time.Minute)

@@ -23,6 +23,7 @@ func (h tracer) Trace(ctx context.Context, _ *api.TraceRequest) (*api.GetRouteRe
 
 // A trace that waited out an election in its prober's spool is older than the next list.
 func TestAnyTraceSinceAnUndoAnswersForItsPath(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.undoUnseen(10)
 	undo := recovery.UndoneAt(s.event)

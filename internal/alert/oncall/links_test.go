@@ -18,6 +18,7 @@ import (
 func hopAt(text string) route.Addr { return inventory.AddrOf(&api.Suspect{Address: text}) }
 
 func TestALinkWithASilentFarEndHasOnlyItsOwnPaths(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t)
 	silent := s.way(2, 6, 10, 99)
 	silent.Hops[2] = "*"
@@ -31,6 +32,7 @@ func TestALinkWithASilentFarEndHasOnlyItsOwnPaths(t *testing.T) {
 }
 
 func TestALinkIsOneInBothIPVersions(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t)
 	ports := []*api.Interface{{Address: "192.0.2.25", Router: "br", Name: "peer", PrefixLength: 30}, {Address: "2001:db8::2", Router: "br", Name: "peer", PrefixLength: 127}}
 	if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {
@@ -49,6 +51,7 @@ func TestALinkIsOneInBothIPVersions(t *testing.T) {
 }
 
 func TestQualityOfARouterOrPortIsThatOfItsOwnLinks(t *testing.T) {
+	sideBySide(t)
 	notes := newBorder(t).watcher.Annotator()
 	exchange := &quality.Figures{Link: quality.Link{Hop: hopAt("192.0.2.140")}, Near: hopAt("192.0.2.6")}
 	silent := &quality.Figures{Link: quality.Link{Hop: hopAt("192.0.2.6"), Onward: true}, Near: hopAt("192.0.2.6")}
@@ -63,6 +66,7 @@ func TestQualityOfARouterOrPortIsThatOfItsOwnLinks(t *testing.T) {
 }
 
 func TestARouterIsNotGivenItsNeighboursSilentLink(t *testing.T) {
+	sideBySide(t)
 	x, _ := delay.ExcerptOf(newBorder(t).watcher.Annotator().Territory, &api.GetQualityRequest{Hop: "core"}, 10_000)
 	if x.Has(&quality.Figures{Link: quality.Link{Hop: hopAt("192.0.2.6"), Onward: true}}) {
 		t.Error("a link that leads on from br is shown as one of core's")
@@ -70,6 +74,7 @@ func TestARouterIsNotGivenItsNeighboursSilentLink(t *testing.T) {
 }
 
 func TestALinkWithASilentFarEndAlertsOnce(t *testing.T) {
+	sideBySide(t)
 	notes, state := routers{Annotator: newBorder(t).watcher.Annotator()}, &alert.State{}
 	var all []*quality.Degradation
 	// Three ports lead into br, and one into core. The first link from silence is the slow one's other direction, and the second slows later.
@@ -95,6 +100,7 @@ func TestALinkWithASilentFarEndAlertsOnce(t *testing.T) {
 }
 
 func TestARuleOnANeighbourKnowsBothSidesOfALink(t *testing.T) {
+	sideBySide(t)
 	notes := newProvider(t).watcher.Annotator()
 	for cause, want := range map[string]string{"LINK r70 p230": "[peer customer 4]", "LINK r6 p26": "[customer 4]", "LINK r2 p6": "[]", "ROUTER r100": "[3]"} {
 		var got []string
@@ -110,6 +116,7 @@ func TestARuleOnANeighbourKnowsBothSidesOfALink(t *testing.T) {
 }
 
 func TestAWindowOnANeighbourDoesNotCoverOurRouterThatItNumbered(t *testing.T) {
+	sideBySide(t)
 	s := newProvider(t)
 	_, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: []*api.Interface{{Address: "192.0.2.66", Router: "br", Name: "peer"}}})
 	if err := errors.Join(err, s.plan(&api.Window{Asns: []uint32{2}, AllowUnreachable: true})); err != nil {
@@ -122,6 +129,7 @@ func TestAWindowOnANeighbourDoesNotCoverOurRouterThatItNumbered(t *testing.T) {
 }
 
 func TestALinkWithASilentFarEndAlertsOnceWithNoInventory(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, alert.Rule{Name: "any", MinPaths: 1})
 	var all []*quality.Degradation
 	// 6 and 9 are one router's ports, and 11 is another's. 13 leads to 20 as well, as across an exchange, and slows later.

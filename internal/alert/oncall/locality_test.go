@@ -57,6 +57,7 @@ func causeOf(text string) *api.Cause {
 }
 
 func TestAnEventSaysWhetherItIsOurs(t *testing.T) {
+	sideBySide(t)
 	notes := newProvider(t).watcher.Annotator()
 	for cause, want := range map[string]string{
 		"LINK r2 p6 >65":        "inside our network",
@@ -92,6 +93,7 @@ func TestAnEventSaysWhetherItIsOurs(t *testing.T) {
 }
 
 func TestARuleMatchesOnWhereAnEventIs(t *testing.T) {
+	sideBySide(t)
 	for _, c := range []struct{ cause, where, neighbours, told string }{
 		{"LINK r2 p6", "inside border", "", "opened"}, {"LINK r98 p99", "inside border", "", ""}, {"UNSPECIFIED", "inside", "", "opened"},
 		{"LINK r6 p26", "", "customer", "opened"}, {"LINK r6 p26", "border", "AS4", "opened"}, {"LINK r6 p26", "", "peer 2", ""}, {"LINK r2 p6", "", "peer", ""},
@@ -106,6 +108,7 @@ func TestARuleMatchesOnWhereAnEventIs(t *testing.T) {
 }
 
 func TestAnEventKeepsWhatRoutersSaidAtItsPlaceAndTime(t *testing.T) {
+	sideBySide(t)
 	s := newProvider(t)
 	hop := func(n int) route.Addr { return route.AddrOf(netip.AddrFrom4([4]byte{192, 0, 2, byte(n)})) }
 	say := func(text string, about int) {
@@ -141,6 +144,7 @@ func TestAnEventKeepsWhatRoutersSaidAtItsPlaceAndTime(t *testing.T) {
 }
 
 func TestSilenceBetweenTwoOtherNetworksChargesNoNeighbour(t *testing.T) {
+	sideBySide(t)
 	notes := newProvider(t).watcher.Annotator()
 	const wayBack, peer = "not known whose it is: replies may be lost on the way back", "at our border with peer AS2"
 	for hops, want := range map[[3]string]string{{"70", "100", "101"}: wayBack, {"70", "71", "100"}: wayBack, {"70", "71", "72"}: peer, {"6", "70", "100"}: peer} {

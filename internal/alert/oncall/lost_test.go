@@ -37,6 +37,7 @@ func (s emptied) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.L
 }
 
 func TestAnAlertWithoutWitnessesWhosePathsAreLostWaitsForTheEventsExample(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.refuse("ams", 10)
 	s.run(alert.DefaultWait)
@@ -59,6 +60,7 @@ func TestAnAlertWithoutWitnessesWhosePathsAreLostWaitsForTheEventsExample(t *tes
 }
 
 func TestALongOutageIsNotOverTheMomentThatItsShardComesBackEmpty(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.refuse("ams", 10)
 	s.run(alert.DefaultWait)
@@ -71,6 +73,7 @@ func TestALongOutageIsNotOverTheMomentThatItsShardComesBackEmpty(t *testing.T) {
 }
 
 func TestRemovingMostOfAnOutagesPathsClosesItsAlertOnce(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.refuse("ams", 10)
 	s.run(alert.DefaultWait)
@@ -95,6 +98,7 @@ func lostOutage(t *testing.T) (*scene, []*api.Path) {
 }
 
 func TestLostPathsThatStayDarkHoldTheirAlertThoughTheExampleIsBack(t *testing.T) {
+	sideBySide(t)
 	s, tracked := lostOutage(t)
 	s.mend(tracked[:1])
 	s.run(time.Minute)
@@ -105,6 +109,7 @@ func TestLostPathsThatStayDarkHoldTheirAlertThoughTheExampleIsBack(t *testing.T)
 }
 
 func TestAnExcludedPathHoldsNoAlertAfterALoss(t *testing.T) {
+	sideBySide(t)
 	s, tracked := lostOutage(t)
 	tracked[0].Staleness = api.Staleness_STALENESS_EXCLUDED
 	s.run(time.Minute)
@@ -115,6 +120,7 @@ func TestAnExcludedPathHoldsNoAlertAfterALoss(t *testing.T) {
 }
 
 func TestRenamingARuleKeepsItsWitnesses(t *testing.T) {
+	sideBySide(t)
 	s, tracked := lostOutage(t)
 	s.mend(tracked[:1])
 	renamed := cut
@@ -130,6 +136,7 @@ func TestRenamingARuleKeepsItsWitnesses(t *testing.T) {
 }
 
 func TestAnImportDoesNotShowLostPathsToBeBack(t *testing.T) {
+	sideBySide(t)
 	s, tracked := lostOutage(t)
 	s.mend(tracked)
 	for _, p := range tracked {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestNamesDoNotMultiplyAListOfExclusions(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t)
 	ports := []*api.Interface{{Address: "192.0.2.1", Router: "core"}, {Address: "192.0.2.2", Router: "core"}}
 	if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {
@@ -33,6 +34,7 @@ func (busyHost) Crossing(context.Context, border.Place, func(*api.Cause) bool, *
 }
 
 func TestARoutersPrivateAddressesAreNotLeftOut(t *testing.T) {
+	sideBySide(t)
 	d := New(busyHost{&hosttest.Lone{Catalog: catalog.New()}}, nil, nil)
 	ports := []*api.Interface{{Address: "10.0.0.1", Router: "core1"}, {Address: "192.0.2.1", Router: "core1"}}
 	if _, err := d.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {

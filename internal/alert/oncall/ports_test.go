@@ -47,6 +47,7 @@ func (s sifting) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api
 }
 
 func TestPathsThroughAPortAreThoseAtEitherEndOfItsLink(t *testing.T) {
+	sideBySide(t)
 	s := newBorder(t)
 	s.blame("6", "10")
 	s.watcher.Host = sifting{s}
@@ -65,6 +66,7 @@ func TestPathsThroughAPortAreThoseAtEitherEndOfItsLink(t *testing.T) {
 }
 
 func TestAWindowOnAPortCoversItsLinkAndNoOther(t *testing.T) {
+	sideBySide(t)
 	for _, c := range []struct {
 		hop, near, far string
 		covered        bool
@@ -84,6 +86,7 @@ func TestAWindowOnAPortCoversItsLinkAndNoOther(t *testing.T) {
 }
 
 func TestACauseNamesNoHealthyPort(t *testing.T) {
+	sideBySide(t)
 	for far, want := range map[string]string{
 		"10": "on the link between 192.0.2.9 (br peer) and 192.0.2.10",
 		"70": "on the link between router 192.0.2.6 (br) and 192.0.2.70",
@@ -101,6 +104,7 @@ func TestACauseNamesNoHealthyPort(t *testing.T) {
 
 // These are the routes and the cause of the incident peering-down-beside-work.
 func TestAWindowOnTheDetourCoversOnlyTheWayBackFromItsOwnWork(t *testing.T) {
+	sideBySide(t)
 	for _, hop := range []string{"br:transit", "192.0.2.18", "192.0.2.30"} {
 		for _, c := range []struct{ sure, back bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 			s := newBorder(t)

@@ -89,6 +89,7 @@ func (g *gauged) shows(req *api.GetQualityRequest, texts ...string) {
 }
 
 func TestWithNoRulesADegradationIsShownAndNobodyIsTold(t *testing.T) {
+	sideBySide(t)
 	g := newGauged(t)
 	g.slow = true
 	g.minutes(3).expect("")
@@ -96,6 +97,7 @@ func TestWithNoRulesADegradationIsShownAndNobodyIsTold(t *testing.T) {
 }
 
 func TestADegradationAlertsOnceAndEndsOnlyOnWholeMinutes(t *testing.T) {
+	sideBySide(t)
 	g := newGauged(t,
 		alert.Rule{Name: "slow", MinDelay: 15 * time.Millisecond, MinPaths: 100, MinPercent: 0.005},
 		alert.Rule{Name: "lossy", MinLoss: 5, MinPaths: 100, MinPercent: 0.005})
@@ -127,6 +129,7 @@ func TestADegradationAlertsOnceAndEndsOnlyOnWholeMinutes(t *testing.T) {
 }
 
 func TestRulesAndWindowsChooseAmongDegradations(t *testing.T) {
+	sideBySide(t)
 	g := newGauged(t,
 		alert.Rule{Name: "events", MinPaths: 1}, alert.Rule{Name: "slower", MinDelay: 120 * time.Millisecond},
 		alert.Rule{Name: "both", MinDelay: time.Millisecond, MinLoss: 1}, alert.Rule{Name: "larger", MinDelay: time.Millisecond, MinPaths: 151},
@@ -144,6 +147,7 @@ func TestRulesAndWindowsChooseAmongDegradations(t *testing.T) {
 }
 
 func TestFiguresAreKeptForAWeek(t *testing.T) {
+	sideBySide(t)
 	g := newGauged(t).minutes(1)
 	then := &api.GetQualityRequest{Until: wire.Stamp(g.now)}
 	g.now = g.now.Add(7*24*time.Hour - 2*time.Hour)
@@ -152,6 +156,7 @@ func TestFiguresAreKeptForAWeek(t *testing.T) {
 }
 
 func TestBadQuestionsAboutQualityAreRefused(t *testing.T) {
+	sideBySide(t)
 	g := newGauged(t).minutes(1)
 	for _, req := range []*api.GetQualityRequest{
 		{Hop: "nobody"}, {Label: "acme"}, {Hop: "192.0.2.7", Label: "a=b"}, {Since: wire.Stamp(g.now)}, {Top: 1001},

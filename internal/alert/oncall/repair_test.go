@@ -10,6 +10,7 @@ import (
 )
 
 func TestALargeOutageThatIsWhollyMendedSaysHowFarItsChecksHaveCome(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	home := s.way(homeWay...)
 	s.run(time.Second)
@@ -34,6 +35,7 @@ func TestALargeOutageThatIsWhollyMendedSaysHowFarItsChecksHaveCome(t *testing.T)
 }
 
 func TestAnOutageClosesOnRandomChecksOnlyIfTheyLeaveTooFewPathsForItsRule(t *testing.T) {
+	sideBySide(t)
 	for mostAway, want := range map[float64]string{0.001: "opened closed", 0.5: "opened updated"} {
 		s := newScene(t, cut)
 		home := s.way(homeWay...)
@@ -67,6 +69,7 @@ func (s *scene) sitOutHold() {
 }
 
 func TestAnOutageThatOutlivesItsEventHasAHoldOfItsOwn(t *testing.T) {
+	sideBySide(t)
 	for _, status := range []api.EventStatus{undone, settled} {
 		s := newScene(t, cut)
 		s.refuse("ams", 100)

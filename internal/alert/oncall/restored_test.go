@@ -22,6 +22,7 @@ func (s *scene) restore(meanwhile func(), d time.Duration) {
 }
 
 func TestAnOutageThatOutlivesARestoreIsAnnouncedAgain(t *testing.T) {
+	sideBySide(t)
 	for mended, want := range map[bool]string{false: "opened opened", true: "opened closed"} {
 		s := newScene(t, cut)
 		s.vanish(60, 2)
@@ -37,6 +38,7 @@ func TestAnOutageThatOutlivesARestoreIsAnnouncedAgain(t *testing.T) {
 }
 
 func TestASilentSiteThatOutlivesARestoreIsAnnouncedAgain(t *testing.T) {
+	sideBySide(t)
 	for online, want := range map[bool]string{false: "opened opened", true: "opened closed"} {
 		s := newSites(t)
 		s.probing[0].Online = false
@@ -47,6 +49,7 @@ func TestASilentSiteThatOutlivesARestoreIsAnnouncedAgain(t *testing.T) {
 }
 
 func TestARestoreOfLongAgoIsNoNews(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.catalog.Do(catalog.Opening(s.now, s.now, 7))
 	s.skip(time.Hour)

@@ -28,6 +28,7 @@ func (s sampled) ListPaths(ctx context.Context, req *api.ListPathsRequest) (*api
 }
 
 func TestAFewDarkPathsInALargeEventPage(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.watcher.Host = sampled{s}
 	s.move("ams", 4000, s.way(homeWay...), s.way(detourWay...))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -341,4 +342,14 @@ func (s *scene) serve() {
 
 func (*scene) Spells(context.Context, *api.PathFilter, route.Time, route.Time) ([]cutoff.Path, error) {
 	return nil, nil
+}
+
+// seats leaves cores for the tests that go by the real clock.
+var seats = make(chan struct{}, (runtime.GOMAXPROCS(0)+3)/4)
+
+// sideBySide is t.Parallel for a test that only computes.
+func sideBySide(t *testing.T) {
+	t.Parallel()
+	seats <- struct{}{}
+	t.Cleanup(func() { <-seats })
 }

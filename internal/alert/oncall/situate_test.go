@@ -28,6 +28,7 @@ func (s *scene) locate(cause string, sure bool, suspects ...string) {
 }
 
 func TestAWindowCoversOnlyWhatItsPlaceExplains(t *testing.T) {
+	sideBySide(t)
 	deadRouter := func(most int, cause string, sure bool) func(*scene) {
 		return func(s *scene) {
 			s.move("ams", most, s.way(2, 6, 10, 99), s.way(2, 40, 99))
@@ -74,6 +75,7 @@ func TestAWindowCoversOnlyWhatItsPlaceExplains(t *testing.T) {
 }
 
 func TestTheVantagePointsOfAPrivateHopAreNoFurtherSubject(t *testing.T) {
+	sideBySide(t)
 	for hop, want := range map[string]string{"10.0.0.1": "", "10.0.0.9": "opened", "192.0.2.77": ""} {
 		s := newScene(t, cut)
 		if err := s.plan(&api.Window{Hops: []string{hop}, VantagePoints: []string{"ams"}, AllowUnreachable: true}); err != nil {
@@ -88,6 +90,7 @@ func TestTheVantagePointsOfAPrivateHopAreNoFurtherSubject(t *testing.T) {
 }
 
 func TestAWindowOnAPrivateHopExcusesItsSlowLink(t *testing.T) {
+	sideBySide(t)
 	for vp, want := range map[string]int{"ams": 0, "fra": 1} {
 		s := newScene(t)
 		if err := s.plan(&api.Window{Hops: []string{"10.0.0.2"}, VantagePoints: []string{"ams"}}); err != nil {
@@ -105,6 +108,7 @@ func TestAWindowOnAPrivateHopExcusesItsSlowLink(t *testing.T) {
 }
 
 func TestAWindowKnowsALinkByItsOtherAddressAndItsNeighbour(t *testing.T) {
+	sideBySide(t)
 	for _, w := range []*api.Window{{Asns: []uint32{4}}, {Hops: []string{"2001:db8::/127"}}} {
 		s := newProvider(t)
 		ports := []*api.Interface{{Address: "192.0.2.25", Router: "br", Name: "acme", PrefixLength: 30}, {Address: "2001:db8::1", Router: "br", Name: "acme"}}
@@ -122,6 +126,7 @@ func TestAWindowKnowsALinkByItsOtherAddressAndItsNeighbour(t *testing.T) {
 }
 
 func TestAChangeInTheRoutesToAnASIsNotListedUnderALink(t *testing.T) {
+	sideBySide(t)
 	if got := show.Link(causeOf("ORIGIN a4 p26")); got != "the routes to AS4" {
 		t.Errorf("got %q", got)
 	}
@@ -129,6 +134,7 @@ func TestAChangeInTheRoutesToAnASIsNotListedUnderALink(t *testing.T) {
 
 // The peering and the link after it carry the same paths, so the work on the second may well be the cause.
 func TestAWindowOnAHealthyPortDoesNotCoverAGuess(t *testing.T) {
+	sideBySide(t)
 	s := newBorder(t)
 	if err := s.plan(&api.Window{Hops: []string{"192.0.2.14"}}); err != nil {
 		t.Fatal(err)
@@ -142,6 +148,7 @@ func TestAWindowOnAHealthyPortDoesNotCoverAGuess(t *testing.T) {
 }
 
 func TestOfTwoLinksInARowAWindowCoversBothOrTheOneThatItsRouterSpokeOf(t *testing.T) {
+	sideBySide(t)
 	for _, c := range []struct{ window, guess, spokenOf, want string }{
 		{"10", "10", "", "opened"}, {"14", "14", "", "opened"}, {"14", "10", "", "opened"}, {"10", "14", "", "opened"},
 		{"10 14", "10", "", ""}, {"10 14", "14", "", ""}, {"10", "10", "9", ""}, {"14", "14", "14", ""},
@@ -167,6 +174,7 @@ func TestOfTwoLinksInARowAWindowCoversBothOrTheOneThatItsRouterSpokeOf(t *testin
 
 // The link into 14 has failed. Traces show the same as for work on the window's own link.
 func TestAFaultThatIsTakenForTheWindowsLinkPages(t *testing.T) {
+	sideBySide(t)
 	s := newBorder(t)
 	if err := s.plan(&api.Window{Hops: []string{"br:peer"}}); err != nil {
 		t.Fatal(err)
@@ -178,6 +186,7 @@ func TestAFaultThatIsTakenForTheWindowsLinkPages(t *testing.T) {
 }
 
 func TestAPageThatMayBeForWorkSaysWhichSuspectHasIt(t *testing.T) {
+	sideBySide(t)
 	for hop, want := range map[string]string{"192.0.2.14": "192.0.2.14.", "br:peer": "192.0.2.10.", "br:spare": ""} {
 		s := newBorder(t)
 		if err := s.plan(&api.Window{Hops: []string{hop}}); err != nil {
@@ -195,6 +204,7 @@ func TestAPageThatMayBeForWorkSaysWhichSuspectHasIt(t *testing.T) {
 }
 
 func TestAWindowKnowsAPortInAnotherSpelling(t *testing.T) {
+	sideBySide(t)
 	for hop, want := range map[string]string{"br:Bundle-Ether7": "", "br:Bundle-Ether8": "opened"} {
 		s := newScene(t, alert.Rule{Name: "any", MinPaths: 1})
 		ports := []*api.Interface{{Address: "192.0.2.9", Router: "br", Name: "BE7.100"}, {Address: "192.0.2.21", Router: "br", Name: "BE8"}}
@@ -210,6 +220,7 @@ func TestAWindowKnowsAPortInAnotherSpelling(t *testing.T) {
 
 // Paths leave a-b-c-d for a-e-d. The guess is a-b or, since the detour is shorter, a-e.
 func TestAWindowHidesNoFaultFurtherAlongTheStretchThatPathsLeft(t *testing.T) {
+	sideBySide(t)
 	const all = "34 38 6 10 14"
 	for _, c := range []struct{ window, guess, suspects, spokenOf, want string }{
 		{"a:b", "34", all, "9", "opened"}, {"a:b", "34", all, "13", "opened"}, {"a:b", "34", all, "", "opened"},
@@ -259,6 +270,7 @@ func (s *scene) speakOf(hosts ...string) {
 }
 
 func TestAnAlertAboutPathsNotBackIsListedOnceItHasEnded(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t)
 	if err := s.plan(&api.Window{Hops: []string{"192.0.2.3"}}); err != nil {
 		t.Fatal(err)

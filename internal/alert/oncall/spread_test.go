@@ -71,6 +71,7 @@ func secondHole(t *testing.T, router int, rules ...alert.Rule) *scene {
 }
 
 func TestAnOutageThatSpreadsAtOneRouterPagesOnceAndEndsWithItsLastPart(t *testing.T) {
+	sideBySide(t)
 	s := secondHole(t, 2, cut)
 	if summary := s.expect("opened updated")[1].GetSummary(); !strings.Contains(summary, "20 measured. Also part of this outage: event 2") {
 		t.Errorf("the update says: %s", summary)
@@ -91,10 +92,12 @@ func TestAnOutageThatSpreadsAtOneRouterPagesOnceAndEndsWithItsLastPart(t *testin
 }
 
 func TestAHoleAtAnotherRouterPagesByItself(t *testing.T) {
+	sideBySide(t)
 	secondHole(t, 5, cut).expect("opened opened")
 }
 
 func TestAnOutageThatSpreadsPagesForAFurtherRule(t *testing.T) {
+	sideBySide(t)
 	s := secondHole(t, 2, cut, alert.Rule{Name: "large", MinUnreachable: 25})
 	s.expect("opened updated")
 	s.move("fra", 20, s.paths[0].GetOldRoute(), s.paths[0].GetNewRoute())
@@ -103,6 +106,7 @@ func TestAnOutageThatSpreadsPagesForAFurtherRule(t *testing.T) {
 }
 
 func TestAHoleBeforeAnEarlierOnePagesThoughItTakesThatOnesPathsToo(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.watcher.Host = twoEvents{scene: s}
 	s.drop(2, 3)
@@ -116,6 +120,7 @@ func TestAHoleBeforeAnEarlierOnePagesThoughItTakesThatOnesPathsToo(t *testing.T)
 }
 
 func TestBehindARouterThatStillPassesPathsOnlyTheSameLinksOutageIsOne(t *testing.T) {
+	sideBySide(t)
 	for next, want := range map[int]string{3: "opened updated", 4: "opened opened"} {
 		s := newScene(t, cut)
 		s.watcher.Host = twoEvents{s, 10}
@@ -128,6 +133,7 @@ func TestBehindARouterThatStillPassesPathsOnlyTheSameLinksOutageIsOne(t *testing
 }
 
 func TestACustomerWhoIsCutOffAgainPagesWhileTheRestOfTheOutageGoesOn(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut, alert.Rule{Name: "own", VantagePoint: "ams", MinUnreachable: 5})
 	s.watcher.Host = twoEvents{scene: s}
 	s.drop(2, 3)
@@ -187,6 +193,7 @@ func failsAgainWhileHeld(t *testing.T) *scene {
 }
 
 func TestAnOutageThatComesAgainWhileAFewPathsHoldItsAlertPages(t *testing.T) {
+	sideBySide(t)
 	s := failsAgainWhileHeld(t)
 	s.run(5 * time.Minute)
 	s.expect("opened closed opened")
@@ -201,6 +208,7 @@ func TestAnOutageThatComesAgainWhileAFewPathsHoldItsAlertPages(t *testing.T) {
 }
 
 func TestThePathsThatHoldAnAlertDoNotPageAgainAsItsNextRound(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.refuse("ams", 100)
 	s.run(time.Minute)
@@ -219,6 +227,7 @@ func TestThePathsThatHoldAnAlertDoNotPageAgainAsItsNextRound(t *testing.T) {
 }
 
 func TestOneCustomersDarkPathsHoldNoOthersRule(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut, alert.Rule{Name: "own", VantagePoint: "fra", MinUnreachable: 5})
 	s.refuse("ams", 10)
 	s.refuse("fra", 100)
@@ -232,6 +241,7 @@ func TestOneCustomersDarkPathsHoldNoOthersRule(t *testing.T) {
 }
 
 func TestAPartThatComesToItsRouterByAnotherPortDoesNotPage(t *testing.T) {
+	sideBySide(t)
 	s := secondHole(t, 2, cut)
 	for _, p := range s.paths {
 		dest, _ := route.ParseAddr(p.GetDestination())

@@ -8,6 +8,7 @@ import (
 )
 
 func TestRenamingARuleIsNoAllClear(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.refuse("ams", 10)
 	s.run(time.Minute)
@@ -23,6 +24,7 @@ func TestRenamingARuleIsNoAllClear(t *testing.T) {
 }
 
 func TestPathsThatARepairLeftCutOffDoNotPageAsMoved(t *testing.T) {
+	sideBySide(t)
 	for others, want := range map[int]string{0: "opened", 8: "opened opened"} {
 		s := newScene(t, cut, alert.Rule{Name: "moved", MinPaths: 5})
 		s.refuse("ams", 40)

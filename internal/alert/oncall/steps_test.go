@@ -15,6 +15,7 @@ import (
 var fifteen = alert.Rule{Name: "large", MinUnreachable: 15}
 
 func TestAnOutageThatSpreadsInStepsTooSmallForARulePages(t *testing.T) {
+	sideBySide(t)
 	summary := secondHole(t, 2, fifteen).expect("opened")[0].GetSummary()
 	if !strings.Contains(summary, "Event 1: 10 paths unreachable") || !strings.Contains(summary, "20 measured. Also part of this outage: event 2") {
 		t.Errorf("it says: %s", summary)
@@ -22,10 +23,12 @@ func TestAnOutageThatSpreadsInStepsTooSmallForARulePages(t *testing.T) {
 }
 
 func TestSmallOutagesAtTwoRoutersAreNotSummed(t *testing.T) {
+	sideBySide(t)
 	secondHole(t, 5, fifteen).expect("")
 }
 
 func TestStepsHoldTheirAlertForAsLongAsTheirSumMatches(t *testing.T) {
+	sideBySide(t)
 	for name, mend := range map[string]func(*scene){
 		"the first": func(s *scene) {
 			s.mend(s.earlierPaths)
@@ -51,6 +54,7 @@ func TestStepsHoldTheirAlertForAsLongAsTheirSumMatches(t *testing.T) {
 }
 
 func TestAStepThatAWindowAllowsIsNotSummed(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, fifteen)
 	s.watcher.Host = twoEvents{scene: s}
 	s.drop(2, 3)
@@ -64,6 +68,7 @@ func TestAStepThatAWindowAllowsIsNotSummed(t *testing.T) {
 }
 
 func TestStepsThatHaveAlertsOfTheirOwnPageOnceForTheirSum(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, fifteen, alert.Rule{Name: "each", MinUnreachable: 5, Receivers: []string{"other"}})
 	s.watcher.Host = twoEvents{s, 10}
 	for next := range 2 {
@@ -74,6 +79,7 @@ func TestStepsThatHaveAlertsOfTheirOwnPageOnceForTheirSum(t *testing.T) {
 }
 
 func TestAnOutageThatShrinksIsSummedWithTheStepBesideIt(t *testing.T) {
+	sideBySide(t)
 	s := secondHole(t, 2, fifteen)
 	s.move("fra", 10, s.paths[0].GetOldRoute(), s.paths[0].GetNewRoute())
 	s.run(time.Minute)
@@ -92,6 +98,7 @@ func TestAnOutageThatShrinksIsSummedWithTheStepBesideIt(t *testing.T) {
 }
 
 func TestAnOutageThatIsRefusedInStepsTooSmallForARulePages(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, fifteen)
 	s.watcher.Host = twoEvents{scene: s}
 	for range 2 {

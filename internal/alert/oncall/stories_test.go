@@ -151,6 +151,7 @@ func (st story) play(t *testing.T) (pages []string) {
 }
 
 func TestEachFaultPagesOnceAtItsOwnPlaceWhateverGoesOnBesideIt(t *testing.T) {
+	sideBySide(t)
 	for seed := range uint64(80) {
 		st := drawStory(rand.New(rand.NewPCG(seed, 0)))
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

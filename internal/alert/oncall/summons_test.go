@@ -20,6 +20,7 @@ func (s *scene) undoUnseen(paths int) {
 }
 
 func TestACurrentRouteFromBeforeAnOutageShowsNoReturn(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.undoUnseen(10)
 	s.run(2 * alert.DefaultHold)
@@ -30,6 +31,7 @@ func TestACurrentRouteFromBeforeAnOutageShowsNoReturn(t *testing.T) {
 }
 
 func TestEnoughTracesAfterARepairSpeakForTheRest(t *testing.T) {
+	sideBySide(t)
 	for dark, want := range map[int]string{0: "opened closed", 4: "opened"} {
 		s := newScene(t, cut)
 		s.undoUnseen(200)

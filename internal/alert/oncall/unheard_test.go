@@ -22,6 +22,7 @@ func newSites(t *testing.T, rules ...alert.Rule) *scene {
 }
 
 func TestASiteWhoseGatewayIsDeadPagesOnceUntilItIsBack(t *testing.T) {
+	sideBySide(t)
 	s := newSites(t)
 	s.probing[0].Online = false
 	s.run(pastUnheard)
@@ -43,6 +44,7 @@ func TestASiteWhoseGatewayIsDeadPagesOnceUntilItIsBack(t *testing.T) {
 }
 
 func TestSitesThatFallSilentTogetherPageOnceAndEachCanPageAgain(t *testing.T) {
+	sideBySide(t)
 	s := newSites(t)
 	for _, vp := range s.probing {
 		vp.Online = false
@@ -58,6 +60,7 @@ func TestSitesThatFallSilentTogetherPageOnceAndEachCanPageAgain(t *testing.T) {
 }
 
 func TestASilentSitesAlertHidesNoEvent(t *testing.T) {
+	sideBySide(t)
 	s := newSites(t, cut)
 	s.probing[1].Online = false
 	s.run(pastUnheard)
@@ -67,6 +70,7 @@ func TestASilentSitesAlertHidesNoEvent(t *testing.T) {
 }
 
 func TestASilentSiteDoesNotPage(t *testing.T) {
+	sideBySide(t)
 	for name, story := range map[string]func(*scene){
 		"for a restart": func(s *scene) { s.probing[0].Online = true },
 		"for the servers' own outage": func(s *scene) {
@@ -98,6 +102,7 @@ func TestASilentSiteDoesNotPage(t *testing.T) {
 }
 
 func TestSitesThatFallSilentOneByOneAreSummed(t *testing.T) {
+	sideBySide(t)
 	s := newSites(t, cut, alert.Rule{Name: "major", MinUnreachable: 300})
 	for _, vp := range s.probing {
 		vp.Online = false
@@ -109,6 +114,7 @@ func TestSitesThatFallSilentOneByOneAreSummed(t *testing.T) {
 }
 
 func TestASilentSiteThatNoRuleCountsHoldsNoAlert(t *testing.T) {
+	sideBySide(t)
 	s := newSites(t, alert.Rule{Name: "ams", VantagePoint: "ams", MinUnreachable: 1})
 	s.probing[0].Online, s.probing[1].Online = false, false
 	s.run(pastUnheard)
@@ -118,6 +124,7 @@ func TestASilentSiteThatNoRuleCountsHoldsNoAlert(t *testing.T) {
 }
 
 func TestANewRuleIsToldOfASilentSite(t *testing.T) {
+	sideBySide(t)
 	s := newSites(t, alert.Rule{Name: "old", MinUnreachable: 1, Receivers: []string{"other"}})
 	s.probing[0].Online = false
 	s.run(pastUnheard)
@@ -128,6 +135,7 @@ func TestANewRuleIsToldOfASilentSite(t *testing.T) {
 }
 
 func TestWorkOnASitesGatewayExcusesItsSilence(t *testing.T) {
+	sideBySide(t)
 	for hop, want := range map[string]string{"192.0.2.1": "", "192.0.2.2": "opened", "192.0.2.99": "opened"} {
 		s := newSites(t)
 		for _, way := range []*api.Route{s.way(1, 2, 99), s.way(1, 3, 99)} {
@@ -143,6 +151,7 @@ func TestWorkOnASitesGatewayExcusesItsSilence(t *testing.T) {
 }
 
 func TestAProberThatIsRestartedBehindADeadGatewayPagesOnce(t *testing.T) {
+	sideBySide(t)
 	s := newSites(t)
 	s.watcher.setup.Load().Hold = new(5 * time.Second)
 	for range 4 {
@@ -155,6 +164,7 @@ func TestAProberThatIsRestartedBehindADeadGatewayPagesOnce(t *testing.T) {
 }
 
 func TestSitesWithRulesOfTheirOwnPageOnceForTheirSum(t *testing.T) {
+	sideBySide(t)
 	own := func(vp string) alert.Rule {
 		return alert.Rule{Name: vp, VantagePoint: vp, MinUnreachable: 1, Receivers: []string{"team"}}
 	}
@@ -181,6 +191,7 @@ func (s *scene) elect() {
 }
 
 func TestASitesClocksGoOnFromOneLeaderToTheNext(t *testing.T) {
+	sideBySide(t)
 	for _, term := range []time.Duration{17 * time.Second, 50 * time.Second} {
 		s := newSites(t)
 		for _, want := range []string{"opened", "opened closed"} {
@@ -194,6 +205,7 @@ func TestASitesClocksGoOnFromOneLeaderToTheNext(t *testing.T) {
 }
 
 func TestASiteThatWasNeverHeardHoldsAnAlertAndRaisesNone(t *testing.T) {
+	sideBySide(t)
 	s := newSites(t)
 	s.probing[0].Online, s.probing[1].Online, s.probing[1].HeardAt = false, false, nil
 	s.run(pastUnheard)

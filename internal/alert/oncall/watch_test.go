@@ -20,6 +20,7 @@ var cut = alert.Rule{Name: "cut", MinUnreachable: 5}
 func (s *scene) refuse(vp string, paths int) { s.move(vp, paths, s.way(2, 3, 99), s.way(2)) }
 
 func TestASilentShardHoldsUpNoOtherShardsAlert(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.silent = []int{1}
 	s.refuse("ams", 10)
@@ -39,6 +40,7 @@ func TestASilentShardHoldsUpNoOtherShardsAlert(t *testing.T) {
 }
 
 func TestAnAlertStaysWhileItsOwnShardIsSilent(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.refuse("fra", 10)
 	s.run(alert.DefaultWait)
@@ -58,6 +60,7 @@ func TestAnAlertStaysWhileItsOwnShardIsSilent(t *testing.T) {
 }
 
 func TestWhatASilentShardHidIsJudgedOnItsReturn(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	s.refuse("fra", 10)
 	s.silent = []int{1}
@@ -74,6 +77,7 @@ func TestWhatASilentShardHidIsJudgedOnItsReturn(t *testing.T) {
 }
 
 func TestASilentShardsPathsStillCountInAPercentage(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, alert.Rule{Name: "most", MinPercent: 50})
 	s.refuse("ams", 10)
 	s.refuse("fra", 30)
@@ -86,6 +90,7 @@ func TestASilentShardsPathsStillCountInAPercentage(t *testing.T) {
 }
 
 func TestAWindowDoesNotEndOnAPartOfItsPaths(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	if err := s.plan(&api.Window{Hops: []string{"192.0.2.3"}}); err != nil {
 		t.Fatal(err)
@@ -102,6 +107,7 @@ func TestAWindowDoesNotEndOnAPartOfItsPaths(t *testing.T) {
 }
 
 func TestAnAlertStaysWhileItsPathsAreCutOff(t *testing.T) {
+	sideBySide(t)
 	for name, c := range map[string]struct {
 		status api.EventStatus
 		leave  func(*api.Path)
@@ -139,6 +145,7 @@ func TestAnAlertStaysWhileItsPathsAreCutOff(t *testing.T) {
 }
 
 func TestARuleOnMovedPathsClosesWithItsEvent(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, alert.Rule{Name: "large", MinPaths: 5})
 	s.refuse("ams", 10)
 	s.run(alert.DefaultWait)
@@ -148,6 +155,7 @@ func TestARuleOnMovedPathsClosesWithItsEvent(t *testing.T) {
 }
 
 func TestTheListOfAlertsSaysWhenItIsPartial(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	expect := func(when string, partial bool) {
 		var out strings.Builder

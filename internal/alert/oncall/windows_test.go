@@ -26,6 +26,7 @@ func (s *scene) plan(w *api.Window) error {
 }
 
 func TestAWindowCoversTheEventWhosePathsLeftItsHop(t *testing.T) {
+	sideBySide(t)
 	usual, detour := []int{2, 3, 4, 5, 99}, []int{2, 31, 32, 33, 99}
 	for name, c := range map[string]struct {
 		from, to []int
@@ -53,6 +54,7 @@ func TestAWindowCoversTheEventWhosePathsLeftItsHop(t *testing.T) {
 }
 
 func TestAWindowOnAPrivateHopNeedsAVantagePoint(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t)
 	ports := []*api.Interface{{Address: "10.0.0.1", Router: "gw"}, {Address: "10.0.0.2", Router: "core"}, {Address: "192.0.2.1", Router: "core", Name: "xe-0"}}
 	if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {
@@ -71,6 +73,7 @@ func TestAWindowOnAPrivateHopNeedsAVantagePoint(t *testing.T) {
 }
 
 func TestTheNoticeOfAFurtherRuleHasTheFiguresThatItMatched(t *testing.T) {
+	sideBySide(t)
 	for lag := range describeEvery / time.Second {
 		s := newScene(t, alert.Rule{Name: "large", MinPaths: 100}, alert.Rule{Name: "cut", VantagePoint: "fra", MinUnreachable: 3})
 		s.move("ams", 100, s.way(2, 3, 99), s.way(2, 4, 99))
@@ -84,6 +87,7 @@ func TestTheNoticeOfAFurtherRuleHasTheFiguresThatItMatched(t *testing.T) {
 }
 
 func TestASuspectFarBehindABreakIsNotWhereAnEventIs(t *testing.T) {
+	sideBySide(t)
 	for hop, covered := range map[string]bool{"192.0.2.2": true, "192.0.2.3": true, "192.0.2.5": false} {
 		s := newScene(t, cut)
 		if err := s.plan(&api.Window{Hops: []string{hop}, AllowUnreachable: true}); err != nil {
@@ -99,6 +103,7 @@ func TestASuspectFarBehindABreakIsNotWhereAnEventIs(t *testing.T) {
 }
 
 func TestAnAllowedOutageThatSettlesAndOutlastsItsWindowPages(t *testing.T) {
+	sideBySide(t)
 	for _, mended := range []bool{false, true} {
 		s := newScene(t, cut)
 		if err := s.plan(&api.Window{Hops: []string{"192.0.2.3"}, AllowUnreachable: true}); err != nil {
@@ -135,6 +140,7 @@ func TestAnAllowedOutageThatSettlesAndOutlastsItsWindowPages(t *testing.T) {
 }
 
 func TestAWindowsEndIsToldWithinAMinuteThoughItsTracesAreStillAwaited(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t, cut)
 	if err := s.plan(&api.Window{VantagePoints: []string{"ams"}, AllowUnreachable: true}); err != nil {
 		t.Fatal(err)
@@ -166,6 +172,7 @@ func (s *scene) answerSummons() {
 }
 
 func TestAWindowThatNobodyWatchedGivesNoAllClear(t *testing.T) {
+	sideBySide(t)
 	for resumed, kinds := range map[time.Duration]string{5 * time.Second: "window_ended", 2 * time.Minute: "window_ended paths_back"} {
 		s := newScene(t)
 		s.move("ams", 20, s.way(2, 4, 99), s.way(2, 4, 99))
@@ -190,6 +197,7 @@ func TestAWindowThatNobodyWatchedGivesNoAllClear(t *testing.T) {
 }
 
 func TestAnAllClearFromASampleSaysHowManyPathsItPresumes(t *testing.T) {
+	sideBySide(t)
 	s := newScene(t)
 	s.move("ams", 100, s.way(2, 4, 99), s.way(2, 4, 99))
 	s.event = nil
