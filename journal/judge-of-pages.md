@@ -28,3 +28,22 @@ Virtual time moves only while every goroutine waits on a channel, a timer or the
 
 Hidden links, foreign routes, lost shards, retention, silent vantage points, rationed replies, balancers, IPv6 and Alertmanager. Its outages have at most some 300 paths, and no customer is cut off by two faults in one story.
 It found few false all-clears in the release, since most of the known ones need one of those.
+It never flags a window that fails to say "back", and passes a false all-clear in a fault's first 25 s.
+
+## Counts
+
+Stories with at least one wrong answer of a kind, among the 300 of seeds 1000 to 1299, which no fix was tried on. Each was played once.
+The release had only the three changes that virtual time needs. The other build lacked the last few fixes, which testers' finds led to.
+
+| | Release 0.5.0 | After the fixes |
+|---|---|---|
+| Missed page | 88 | 3 |
+| False all-clear | 9 | 0 |
+| False page | 22 | 3 |
+| Double page | 8 | **17** |
+| Wrong place | 58 | 7 |
+| An alert outlasts its repair | 0 | 0 |
+| Wrong dark minutes | 51 | 16 |
+
+Fourteen of the 17 stories with a double page have a restore. Alerts that outlive one are [now sent again](bugs/restore-mutes-outage.md), and the judge was not changed to excuse that.
+Of the missed pages, seed 1221 is [a known issue](bugs/small-alert-takes-outage.md). In 1155 a reroute that outlasted its window came as an update of an outage's alert. 1113 has dead hosts inside an event of two causes, and was not traced.

@@ -64,6 +64,8 @@ var issues = map[string]show{
 	"aggregate-called-foreign":   goTest("internal/alert/oncall", "TestACustomersAggregateIsNotForeign"),
 	"slow-link-blamed-early":     goTest("internal/quality", "TestFewProbesBlameNoHealthyLink"),
 
+	"small-alert-takes-outage": goTest("internal/lab/paging", "TestASmallOutagesAlertTakesNoLaterOutageElsewhere"),
+
 	"hidden-link-lacks-dark-paths": goTest("internal/server", "TestAHiddenLinksEventHasThePathsThatWentDarkBeforeTheIGPNoticed"),
 	"hidden-fault-two-events":      goTest("internal/server", "TestAHiddenFaultThatShowsOnSomePathsIsOneEvent"),
 

@@ -151,11 +151,11 @@ func (st story) play(t *testing.T) (pages []string) {
 }
 
 func TestEachFaultPagesOnceAtItsOwnPlaceWhateverGoesOnBesideIt(t *testing.T) {
-	sideBySide(t)
+	t.Parallel()
 	for seed := range uint64(80) {
 		st := drawStory(rand.New(rand.NewPCG(seed, 0)))
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+			sideBySide(t)
 			pages, want := st.play(t), 0
 			if st.beside == "port" && !st.planned {
 				want++
