@@ -94,6 +94,7 @@ func (s Sample) Follow(r Round) {
 	}
 	for _, m := range all {
 		m.witnessRound(r.Began)
+		m.holds = r.Holds[Name{m.vp, m.dest}]
 	}
 	// Paths that were picked for being cut off must not speak for the rest.
 	even := len(s.Even())
@@ -231,7 +232,7 @@ func (m *move) yield(now route.Time) {
 		}
 		if now != 0 && now.Sub(t.at) < leastOutage && was != unknown {
 			m.course[i].lot = was
-		} else if m.heldAt(t.at) || m.heldAt(t.at.Add(traceLag)) {
+		} else if m.heldAround(t.at) {
 			m.course[i].lot = was
 			free, ends := m.freeFrom(t.at.Add(traceLag)), never
 			if i+1 < len(m.course) {
@@ -258,6 +259,9 @@ func (m *move) freeFrom(at route.Time) route.Time {
 func (m *move) heldAt(at route.Time) bool {
 	return slices.ContainsFunc(m.holds, func(h Hold) bool { return h.covers(at) })
 }
+
+// heldAround allows for a trace that was under way as the later round began.
+func (m *move) heldAround(at route.Time) bool { return m.heldAt(at) || m.heldAt(at.Add(traceLag)) }
 
 func (s Stretch) covers(at route.Time) bool { return s.From <= at && (s.To == 0 || at < s.To) }
 

@@ -84,6 +84,12 @@ func TestHarmHasACourseInTime(t *testing.T) {
 			s.add(100, dark, turn{5, rerouted}, turn{62, dark}, turn{125, rerouted})
 			s.hold(60, 120)
 		}, 0, 0, 0},
+		"the detour fails for most paths, as another event that lacks the rest": {func(s *story) {
+			s.add(90, rerouted, turn{5, rerouted}, turn{62, dark}, turn{125, rerouted})
+			s.hold(60, 120)
+			s.add(5, rerouted, turn{5, rerouted})
+			s.add(5, rerouted)
+		}, 0, 0, 0},
 		"the detour fails before some paths were traced on it": {func(s *story) {
 			s.add(30, rerouted, turn{5, rerouted}, turn{90, rerouted})
 			s.add(10, dark, turn{5, rerouted}, turn{62, dark}, turn{125, rerouted})

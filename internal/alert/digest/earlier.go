@@ -40,9 +40,9 @@ func (r Round) Spare(s Sample, elsewhere Elsewhere) {
 			}
 		}
 	}
-	if Spares(len(spared), len(traced)) {
+	if 2*len(spared) < len(traced) {
 		for m, test := range since {
-			m.spared = test
+			m.spared, m.sparedSince = test, true
 		}
 	} else if hop := lastShared(apart); hop.Answers() {
 		for _, m := range apart { // they speak only for the paths that go where they all do
@@ -75,8 +75,10 @@ func timesOf(t route.Trail, r route.Route, otherwise route.Time) []route.Time {
 	return []route.Time{otherwise}
 }
 
-// Spares reports whether a round does without so many of its traced paths' outages.
-func Spares(elsewhere, traced int) bool { return 2*elsewhere < traced }
+// SparedLaterOutages reports whether Spare took from the round those that began during it, too.
+func (s Sample) SparedLaterOutages() bool {
+	return slices.ContainsFunc(s, func(m move) bool { return m.sparedSince })
+}
 
 func (m move) spares(r route.Route) bool { return m.spared != nil && m.spared(r) }
 

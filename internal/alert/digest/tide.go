@@ -24,10 +24,14 @@ const (
 type wave struct {
 	at       route.Time
 	from, to lot
-	paths    int
+	// held of its paths went dark in a later round.
+	paths, held int
 	// whole says that most traced paths went with it, and none was seen to stay.
 	whole bool
 }
+
+// sweeps reports whether a path went with the wave, though no trace of its own says so. A later round's outage has only that round's paths.
+func (w wave) sweeps(m *move) bool { return w.whole && (2*w.held <= w.paths || m.heldAround(w.at)) }
 
 // tide is what the traced paths that cross one break have done.
 type tide struct {
@@ -86,24 +90,30 @@ func (ts tides) of(m *move) *tide {
 
 // findWaves explains the fellows' changes, each of which lies between two of its traces, by as few times as will do.
 func (t *tide) findWaves() {
-	var steps [][2]turn
+	type step struct {
+		a, b turn
+		held bool
+	}
+	var steps []step
 	for _, m := range t.fellows {
 		for i := 1; i < len(m.seen); i++ {
 			if a, b := m.seen[i-1], m.seen[i]; a.lot != b.lot && a.lot != unknown {
-				steps = append(steps, [2]turn{a, b})
+				steps = append(steps, step{a, b, b.lot == dark && m.heldAround(b.at)})
 			}
 		}
 	}
-	slices.SortStableFunc(steps, func(a, b [2]turn) int { return cmp.Compare(a[1].at, b[1].at) })
+	slices.SortStableFunc(steps, func(x, y step) int { return cmp.Compare(x.b.at, y.b.at) })
 	var latest [lots][lots]int
 	for _, step := range steps {
-		a, b := step[0], step[1]
+		a, b := step.a, step.b
 		n := &latest[a.lot][b.lot]
 		if *n == 0 || a.at.Sub(t.waves[*n-1].at) > traceLag {
 			t.waves = append(t.waves, wave{at: b.at, from: a.lot, to: b.lot})
 			*n = len(t.waves)
 		}
-		t.waves[*n-1].paths++
+		if t.waves[*n-1].paths++; step.held {
+			t.waves[*n-1].held++
+		}
 	}
 	for i := range t.waves {
 		if w := &t.waves[i]; w.paths >= leastFellows {
@@ -185,7 +195,7 @@ func (t *tide) carry(m *move, began route.Time) []turn {
 			if w.from != now() || since.Sub(w.at) > traceLag || w.at > next.at {
 				continue
 			}
-			if w.to == next.lot || w.whole && w.at.Add(traceLag) < next.at {
+			if w.to == next.lot || w.sweeps(m) && w.at.Add(traceLag) < next.at {
 				course = append(course, turn{max(w.at, since), w.to})
 			}
 		}

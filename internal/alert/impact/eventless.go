@@ -93,28 +93,16 @@ func (d *Assessor) toldBy(ctx context.Context, rounds []pastRound, spells []cuto
 	return told, nil
 }
 
-// atPlaceOf leaves out the spells that a round has been spared.
+// atPlaceOf leaves out the spells that a round has been spared. It goes by the place and the decision that harmOf did,
+// or a spell would count twice or not at all.
 func (d *Assessor) atPlaceOf(ctx context.Context, r pastRound, spells []cutoff.Path) ([]cutoff.Path, error) {
-	some, err := d.SomeOf(ctx, r.event.GetId(), r.GetNumber())
+	place, err := d.faultOf(ctx, inRound(r.event.GetId(), r.Round))
 	if err != nil {
 		return nil, err
 	}
-	round := &api.Event{Cause: r.GetCause(), BeganAt: r.GetBeganAt()}
-	if r.GetNumber() == r.event.GetRound() {
-		round.Suspects = r.event.GetSuspects()
-	}
-	place, its := fault.PlaceOf(d.Annotator().Territory, round, some), 0
-	there := slices.DeleteFunc(slices.Clone(spells), func(p cutoff.Path) bool {
-		cleared := len(p.Way.Hops) > 0 && place.Clears(p.Dest, p.Way, p.Short, p.From, p.Traced)
-		if cleared && p.Event == r.event.GetId() && p.From >= wire.Time(r.GetBeganAt()) {
-			its += int(p.Paths)
-		}
-		return cleared
-	})
-	if !digest.Spares(its, int(r.GetPaths())) {
-		return spells, nil
-	}
-	return there, nil
+	return slices.DeleteFunc(spells, func(p cutoff.Path) bool {
+		return (r.spared || p.From < wire.Time(r.GetBeganAt())) && len(p.Way.Hops) > 0 && place.Clears(p.Dest, p.Way, p.Short, p.From, p.Traced)
+	}), nil
 }
 
 // without returns the parts of a stretch that lie outside some others, which may go on.

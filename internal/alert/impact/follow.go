@@ -3,6 +3,7 @@ package impact
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -41,10 +42,11 @@ func (d *Assessor) follow(ctx context.Context, e *api.Event, filter *api.PathFil
 		return err
 	}
 	round.Stages = progress.stages(e.GetRound())
+	var others []*api.Path
 	if proto.Size(filter) > 0 {
 		res, err := d.Host.GetEvent(ctx, &api.GetEventRequest{Id: e.GetId(), Round: e.GetRound()})
 		if err == nil && res.GetEvent().GetTally().GetReported() > e.GetTally().GetReported() {
-			round.Others, _, err = d.SampleOf(ctx, res.GetEvent(), nil, othersRead, false)
+			round.Others, others, err = d.SampleOf(ctx, res.GetEvent(), nil, othersRead, false)
 		}
 		if err != nil {
 			return err
@@ -57,14 +59,37 @@ func (d *Assessor) follow(ctx context.Context, e *api.Event, filter *api.PathFil
 		return err
 	}
 	if sample.AnyCutOff() || slices.ContainsFunc(round.Trails, wasCutOff) {
-		some, err := d.SomeOf(ctx, e.GetId(), e.GetRound())
+		place, err := d.faultOf(ctx, e)
+		if err == nil {
+			err = d.addHoldsOnOthers(ctx, e, round, others)
+		}
 		if err != nil {
 			return err
 		}
-		round.Spare(sample, fault.PlaceOf(d.Annotator().Territory, e, some).Clears)
+		round.Spare(sample, place.Clears)
 	}
 	sample.Follow(round)
 	return nil
+}
+
+// addHoldsOnOthers finds whose outage it is that has cut off paths outside the filter.
+func (d *Assessor) addHoldsOnOthers(ctx context.Context, e *api.Event, round digest.Round, others []*api.Path) error {
+	cut := map[host.Place]bool{}
+	for _, t := range round.Trails {
+		_, known := round.Holds[digest.Name{VP: t.VP, Dest: t.Dest}]
+		cut[host.Place{VP: string(t.VP), Dest: t.Dest.String()}] = wasCutOff(t) && !known
+	}
+	if others = slices.DeleteFunc(others, func(p *api.Path) bool { return !cut[host.PlaceOf(p)] }); len(others) == 0 {
+		return nil
+	}
+	holds, err := d.holdsOn(ctx, e, nil, others, false)
+	maps.Copy(round.Holds, holds)
+	return err
+}
+
+func (d *Assessor) faultOf(ctx context.Context, e *api.Event) (*fault.Place, error) {
+	some, err := d.SomeOf(ctx, e.GetId(), e.GetRound())
+	return fault.PlaceOf(d.Annotator().Territory, e, some), err
 }
 
 func wasCutOff(t route.Trail) bool {

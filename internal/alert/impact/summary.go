@@ -45,6 +45,8 @@ type harmKey struct {
 type roundHarm struct {
 	all    digest.Spell
 	labels map[string]digest.Spell
+	// spared says that it leaves out the outages that began elsewhere during it.
+	spared bool
 	// expires is zero once its new routes can no longer change.
 	expires time.Time
 }
@@ -228,6 +230,7 @@ func (d *Assessor) harmOf(ctx context.Context, key harmKey, r *api.Round, req *a
 	}
 	e := inRound(key.event, r)
 	sample, _, err := d.sampleInTime(ctx, e, req.GetFilter(), false)
+	h.spared = sample.SparedLaterOutages()
 	spellOf := func(s digest.Sample, n uint32) digest.Spell {
 		return digest.Spell{Paths: n, Phases: s.Phases(n, unwatched), Estimated: !s.Traced(n)}
 	}

@@ -44,6 +44,7 @@ type stage struct {
 	// paths have their routes in the event, and their present ones.
 	paths  []*api.Path
 	trails []route.Trail
+	spells []cutoff.Path
 	// earlier is found only by its id.
 	earlier      *api.Event
 	earlierPaths []*api.Path
@@ -340,8 +341,8 @@ func (s *scene) serve() {
 	}
 }
 
-func (*scene) Spells(context.Context, *api.PathFilter, route.Time, route.Time) ([]cutoff.Path, error) {
-	return nil, nil
+func (s *scene) Spells(context.Context, *api.PathFilter, route.Time, route.Time) ([]cutoff.Path, error) {
+	return s.spells, nil
 }
 
 // seats leaves cores for the tests that go by the real clock.

@@ -1,0 +1,14 @@
+# A customer's dark minutes were counted nowhere
+
+**Found by.** [The judge of pages](../../internal/lab/paging), in some plays of story 49. It came with [judging by the break](../judged-by-its-break.md), and was never released.
+
+**How it showed.** During a reroute, a filter cut off most of its paths, and a small customer's hosts went down. `report` gave that customer 0 of its 2.3 dark minutes.
+
+**Cause.** Whether a round is spared the outages elsewhere was decided twice. The round's sample, read without its cause, took the filter for the round's own and left out the hosts.
+The spells, read with the cause, found most paths cut off elsewhere, and so left all of them to the round.
+
+**Fix.** The sample decides. The spells go by its decision, and by the same place.
+
+**Test.** `TestEachDarkMinuteCountsOnceWhateverShareOfARerouteIsCutOff`.
+
+**Not done.** A report still places a round by its paths alone. With the cause, this round would keep every outage, as in the known issue `reroute-keeps-large-outage`.
