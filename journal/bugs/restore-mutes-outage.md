@@ -12,3 +12,4 @@ Announcing them at once would page for every fault that the backup happened to c
 **Test.** `TestAnOutageThatOutlivesARestoreIsAnnouncedAgain`, and the others in `restored_test.go`.
 
 **Cost.** A webhook that never got an all-clear gets a second `opened` with the same alert's id. So does one whose outage is over, if its prober has not come back in that time.
+The [judge of pages](../../internal/lab/paging) counts that second `opened` as a double page, as in its stories 38 and 74.

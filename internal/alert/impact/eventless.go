@@ -100,9 +100,24 @@ func (d *Assessor) atPlaceOf(ctx context.Context, r pastRound, spells []cutoff.P
 	if err != nil {
 		return nil, err
 	}
+	maySpare := func(p cutoff.Path) bool { return r.spared || p.From < wire.Time(r.GetBeganAt()) }
+	var asked []*api.Path
+	for _, p := range spells {
+		if maySpare(p) {
+			asked = append(asked, &api.Path{VantagePoint: string(p.VP), Destination: p.Dest.String()})
+		}
+	}
+	// A spell's own way may be the round's detour, which does not show the place.
+	before := map[host.Place]route.Route{}
+	err = d.EachAlsoIn(ctx, &api.ListPathsRequest{EventId: r.event.GetId(), Round: r.GetNumber(), Routes: true}, asked, func(p *api.Path) {
+		before[host.PlaceOf(p)] = host.HopsOf(p.GetOldRoute())
+	})
 	return slices.DeleteFunc(spells, func(p cutoff.Path) bool {
-		return (r.spared || p.From < wire.Time(r.GetBeganAt())) && len(p.Way.Hops) > 0 && place.Clears(p.Dest, p.Way, p.Short, p.From, p.Traced)
-	}), nil
+		if old := before[placeOf(p)]; len(old.Hops) > 0 && !old.Stop.Broken() {
+			p.Way = old
+		}
+		return maySpare(p) && len(p.Way.Hops) > 0 && place.Clears(p.Dest, p.Way, p.Short, p.From, p.Traced)
+	}), err
 }
 
 // without returns the parts of a stretch that lie outside some others, which may go on.

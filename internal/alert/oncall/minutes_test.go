@@ -30,6 +30,9 @@ func TestEachDarkMinuteCountsOnceWhateverShareOfARerouteIsCutOff(t *testing.T) {
 				s.trails = append(s.trails, route.Trail{VP: "ams", Dest: dest, Stays: []route.Stay{{Route: now, Times: []route.Time{s.now, last}}}})
 				if i < filtered+down {
 					spell := cutoff.Spell{From: s.now, Traced: last, Way: host.HopsOf(usual), Short: now, Event: 1}
+					if i >= filtered && i%2 == 0 { // it last got through on the detour
+						spell.Way = host.HopsOf(s.way(2, 7, 66, 70, 99))
+					}
 					s.spells = append(s.spells, cutoff.Path{VP: "ams", Dest: dest, Spell: spell, Paths: 1})
 				}
 			}
