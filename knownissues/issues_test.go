@@ -62,6 +62,7 @@ var issues = map[string]show{
 	"small-failure-unseen":       goTest("internal/plan", "TestASmallFailureOnALargeOpenEventsPathsIsShown"),
 	"long-link-stays-slow":       goTest("internal/quality", "TestALongLinkEndsByItsRepairThoughItsWaysAreNew"),
 	"aggregate-called-foreign":   goTest("internal/alert/oncall", "TestACustomersAggregateIsNotForeign"),
+	"foreign-second-router-away": goTest("internal/alert/oncall", "TestAForeignRouteLastsWhileASecondRouterThatHadItIsAway"),
 	"slow-link-blamed-early":     goTest("internal/quality", "TestFewProbesBlameNoHealthyLink"),
 
 	"small-alert-takes-outage": goTest("internal/lab/paging", "TestASmallOutagesAlertTakesNoLaterOutageElsewhere"),
