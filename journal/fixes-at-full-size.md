@@ -18,3 +18,25 @@ Seed 71001, one run after another on one virtual machine of 32 cores. The build,
 | A server's peak GiB | 8.0 | 10.8 | 8.1 |
 
 `bench` counts neither run of the fixes, since the simulator fell behind in both. They show no broken promise, and say nothing of cost. We should have read the machine's steal time before the first run, and not after it.
+
+## All the fixes to the planner, on real servers
+
+`bad-day.yaml` on one quiet machine of 32 cores, by turns, with seeds 71101, 71102 and 71103. `ac7f9a4f` has the planner's fixes, and lacks the later ones to the store, the prober and alerts. The host starved both runs of the first seed. No run broke a promise.
+
+| | Release 0.5.0 | `ac7f9a4f` |
+|---|---|---|
+| Reached, of 5 | 4, 4, 5 | **2, 5, 3** |
+| The link, s | -, 2.3, 3.2 | 25, 2.3, 3.7 |
+| The de-peering | 58, 20, 25 | - (precision 0.985), 28, - (0.979) |
+| The shift | 82, 82, 70 | 65, 117, - |
+| The peering | 90, 43, 43 | - (recall 0.961), 42, 64 |
+| The black hole; shown after | 102, 121, 22; 22, 12, 15 | 120, 115, 18; 22, 15, 13 |
+| Wrong answers | 3 false events and a late closing; a false event, 2 late closings and 4 `false_changed`; a late closing | a repair shown as an event; none; a late closing and 5 `false_changed` |
+| A server's cores | 4.8, 5.1, 5.4 | 4.9, 5.3, 5.4 |
+| Its peak memory, GB | 9.7, 9.9, 10.7 | 9.7, 9.7, 11.1 |
+| p99 of reads, ms | 274, 123, 115 | 256, 118, 153 |
+
+## Did the fixes cost reach?
+
+**The question,** written before the runs. Ten of 15 against 13 may be chance, since real servers do not repeat themselves. `eval` does. Does it show a loss on six fresh seeds?
+And as the planner is made cheaper, does each change to its decisions keep its reach at full size? One run takes 8 cores and 20 GiB for ten minutes, and the machine on which the changes are made is full. So each run gets a machine of its own, for that long.
