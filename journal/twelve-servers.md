@@ -51,3 +51,10 @@ We stopped the run at about 100 s, since it had answered the question and its au
 The servers were full before any event. Planning took 36% of a server's time, requests 15% and applying the log 14%. That agrees with [the roofline](growing-with-the-cluster.md#the-roofline), which wants 10.5 to 14 cores at today's cost of a probe.
 So a probe has to cost about half as much, and [standing orders](cost-of-a-probe.md) did not give that.
 Reads that wait for over a minute are a fault of their own: an overloaded server should refuse at once. How much of that wait is the client's retrying was not measured.
+
+## Between 400 million and a billion
+
+**The questions,** written before the runs. Each takes 12 servers, and a machine of load for every 100 vantage points.
+
+1. At [800 million paths](twelve-servers/eight-times.yaml), where does a server's time go, and what of it would not be there on three servers? This is asked before the work on the cost of a probe, to aim it, and the run is stopped once the profiles are in.
+2. After that work, what is the largest size at which the link is reached, no read is refused and no promise breaks, with a server killed in the event?
