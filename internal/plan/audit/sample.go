@@ -3,6 +3,7 @@ package audit
 import (
 	"math/rand/v2"
 	"slices"
+	"sort"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -10,18 +11,6 @@ import (
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
-
-// Order is all destinations in a random order. Samples may share one, which then must not change.
-type Order []routeset.Dest
-
-// NewOrder shuffles so many destinations.
-func NewOrder(dests int, rng *rand.Rand) Order {
-	order := make(Order, dests)
-	for i, d := range rng.Perm(dests) {
-		order[i] = routeset.Dest(d)
-	}
-	return order
-}
 
 // Outcome is what a look at a path has shown.
 type Outcome uint8
@@ -36,17 +25,20 @@ const (
 // Sample is a random draw of one vantage point's candidates. It goes round an Order, and takes every candidate on the
 // stretch that it has covered. So each has the same known chance, even one that becomes a candidate later.
 type Sample struct {
-	order Order
+	order *Order
 	// The stretch runs from tail to head, and its newer part from mark. They count on past the order's end.
 	tail, mark, head int
 	// hops counts those of the scope that candidates has the paths of. open leaves out the reported ones.
 	hops       int
 	candidates roaring.Bitmap
-	open       *roaring.Bitmap
-	// drawn holds the stretch's destinations, given those that have been queued for a look, and seen their outcomes.
-	drawn, given roaring.Bitmap
-	seen         [Moved + 1]roaring.Bitmap
-	queue        []routeset.Dest
+	open       roaring.Bitmap
+	// ahead holds the places of the open paths from head to scouted, and perhaps of some that have since been reported.
+	ahead   []int
+	scouted int
+	// given holds the stretch's paths that have been queued for a look, and seen their outcomes.
+	given roaring.Bitmap
+	seen  [Moved + 1]roaring.Bitmap
+	queue []routeset.Dest
 	// late holds the queued paths that became candidates after they were drawn, until they have an outcome.
 	late roaring.Bitmap
 	// answered is the share of the drawn and open paths whose look has shown something.
@@ -54,9 +46,9 @@ type Sample struct {
 }
 
 // NewSample returns an empty one. The order must not be empty.
-func NewSample(order Order, rng *rand.Rand) *Sample {
-	at := rng.IntN(len(order))
-	return &Sample{order: order, tail: at, mark: at, head: at, open: roaring.New()}
+func NewSample(order *Order, rng *rand.Rand) *Sample {
+	at := rng.IntN(order.Len())
+	return &Sample{order: order, tail: at, mark: at, head: at}
 }
 
 // Widen takes in the paths through the next hop that the scope has gained. It returns false if there is none.
@@ -71,48 +63,63 @@ func (s *Sample) Widen(scope *Scope, through func(route.Addr) *roaring.Bitmap) b
 
 // Review takes in which paths are now tracked and reported, and returns what the sample shows of the rest.
 func (s *Sample) Review(scope *Scope, tracked, reported *roaring.Bitmap) ledger.Audit {
-	s.open = roaring.Or(&s.candidates, &scope.dests)
-	s.open.And(tracked)
-	a := ledger.Audit{Candidates: int(s.open.GetCardinality()), Misses: int(s.seen[Moved].GetCardinality())}
+	// Few paths open or close between two reviews, so open is not made anew.
+	if s.open.AndCardinality(tracked) < s.open.GetCardinality() {
+		s.open.And(tracked)
+	}
+	opened := roaring.AndNot(&s.candidates, &s.open)
+	opened.Or(roaring.AndNot(&scope.dests, &s.open))
+	opened.And(tracked)
+	a := ledger.Audit{Candidates: int(s.open.GetCardinality() + opened.GetCardinality()), Misses: int(s.seen[Moved].GetCardinality())}
 	s.open.AndNot(reported)
+	var due roaring.Bitmap
+	if opened.AndNot(reported); !opened.IsEmpty() {
+		s.open.Or(opened)
+		s.ahead, s.scouted = s.ahead[:0], s.head
+		for at := range s.order.within(opened, s.tail, s.head) {
+			if d := uint32(s.order.at(at)); s.given.CheckedAdd(d) {
+				due.Add(d)
+			}
+		}
+	}
 	a.Open, a.InPlace, a.Moved = int(s.open.GetCardinality()), int(s.open.AndCardinality(&s.seen[InPlace])), int(s.open.AndCardinality(&s.seen[Moved]))
-	due := roaring.And(s.open, &s.drawn)
-	if s.answered = 1; !due.IsEmpty() {
-		s.answered = float64(a.InPlace+a.Moved) / float64(due.GetCardinality())
+	s.answered = 1
+	if drawn := s.open.AndCardinality(&s.given); drawn > 0 {
+		s.answered = float64(a.InPlace+a.Moved) / float64(drawn)
 	}
 	if a.InPlace+a.Moved < a.Open {
-		a.Stride = strideOf(s.chanceFrom(s.tail))
+		a.Stride = strideOf(s.chanceOf(s.head - s.tail))
 	}
-	due.AndNot(&s.given)
-	s.given.Or(due)
 	// The looks so far do not speak for later candidates. Those that are drawn show about how many there are, and twice that is safe.
-	s.late.Or(due)
-	if late := s.late.AndCardinality(s.open); late > 0 {
-		a.Unknown = min(2*int(late)*len(s.order)/(s.head-s.tail), a.Open-a.InPlace-a.Moved)
+	s.late.Or(&due)
+	if late := s.late.AndCardinality(&s.open); late > 0 {
+		a.Unknown = min(2*int(late)*s.order.Len()/(s.head-s.tail), a.Open-a.InPlace-a.Moved)
 	}
-	s.queue = slices.AppendSeq(s.queue, routeset.Dests(due))
+	s.queue = slices.AppendSeq(s.queue, routeset.Dests(&due))
 	return a
 }
 
-// chanceFrom returns that with which a path has been looked at, on the stretch from some point on.
-func (s *Sample) chanceFrom(from int) float64 {
-	return s.answered * float64(s.head-from) / float64(len(s.order))
+// chanceOf returns that with which a path has been looked at, on a stretch of some length.
+func (s *Sample) chanceOf(length int) float64 {
+	return s.answered * float64(length) / float64(s.order.Len())
 }
 
 // Renew forgets the draws from before the last Renew, since paths may have moved after they were looked at.
 func (s *Sample) Renew() {
-	for s.tail < s.mark {
-		s.forgetOldest()
-	}
+	s.forgetUntil(s.mark)
 	s.mark = s.head
 }
 
-func (s *Sample) forgetOldest() {
-	d := uint32(s.order[s.tail%len(s.order)])
-	if s.drawn.Remove(d); s.given.CheckedRemove(d) {
+func (s *Sample) forgetUntil(tail int) {
+	if tail <= s.tail {
+		return
+	}
+	for _, at := range slices.Collect(s.order.within(&s.given, s.tail, tail)) {
+		d := uint32(s.order.at(at))
+		s.given.Remove(d)
 		s.forgetOutcome(d)
 	}
-	s.tail++
+	s.tail = tail
 }
 
 func (s *Sample) forgetOutcome(d uint32) {
@@ -124,21 +131,42 @@ func (s *Sample) forgetOutcome(d uint32) {
 
 // Wants reports whether there may be a path to look at, before the draws since the last Renew have reached a chance.
 func (s *Sample) Wants(chance float64) bool {
-	return len(s.queue) > 0 || !s.open.IsEmpty() && s.head-s.mark < len(s.order) && s.chanceFrom(s.mark) < chance
+	return len(s.queue) > 0 || !s.open.IsEmpty() && !s.reaches(s.head, chance)
+}
+
+// reaches reports whether the newer part of the stretch is long enough for a chance, once it ends at head.
+func (s *Sample) reaches(head int, chance float64) bool {
+	return head-s.mark >= s.order.Len() || s.chanceOf(head-s.mark) >= chance
+}
+
+// firstOpen returns the place of the next open path, or end if there is none before that.
+func (s *Sample) firstOpen(end int) int {
+	const atOnce = 32
+	for {
+		for ; len(s.ahead) > 0; s.ahead = s.ahead[1:] {
+			if at := s.ahead[0]; at >= s.head && s.open.Contains(uint32(s.order.at(at))) {
+				return min(at, end)
+			}
+		}
+		from := max(s.scouted, s.head)
+		if from >= end {
+			return end
+		}
+		s.scouted = from + min(atOnce*s.order.Len()/int(s.open.GetCardinality()), s.order.Len())
+		s.ahead = slices.Sorted(s.order.within(&s.open, from, s.scouted))
+	}
 }
 
 // Next returns a path to look at, if it Wants one and soon finds it. Each must be passed to Record or to PutBack.
 func (s *Sample) Next(chance float64) (routeset.Dest, bool) {
 	const mostSteps = 4096
-	for i := 0; i < mostSteps && len(s.queue) == 0 && s.Wants(chance); i++ {
-		if s.head-s.tail == len(s.order) {
-			s.forgetOldest()
-		}
-		d := s.order[s.head%len(s.order)]
-		s.head++
-		if s.drawn.Add(uint32(d)); s.open.Contains(uint32(d)) {
-			s.given.Add(uint32(d))
-			return d, true
+	if len(s.queue) == 0 && s.Wants(chance) {
+		end := s.head + sort.Search(mostSteps, func(i int) bool { return s.reaches(s.head+i, chance) })
+		at := s.firstOpen(end)
+		s.head = min(at+1, end)
+		if s.forgetUntil(s.head - s.order.Len()); at < end {
+			s.given.Add(uint32(s.order.at(at)))
+			return s.order.at(at), true
 		}
 	}
 	if len(s.queue) == 0 {

@@ -133,3 +133,30 @@ func TestANewLeaderVouchesForNoMoreThanEitherLookedAt(t *testing.T) {
 		}
 	}
 }
+
+// The plain way is to take every step of the order, and to test each destination.
+func TestASampleGivesEveryOpenPathOnItsStretchAndNoOther(t *testing.T) {
+	for seed := range uint64(40) {
+		x, rng := newTrial(seed, 0), rand.New(rand.NewPCG(seed, 1))
+		for range 60 {
+			from := rng.Uint64N(dests)
+			switch to := from + rng.Uint64N(1+seed*seed/4); rng.IntN(4) {
+			case 0:
+				x.reported.Flip(from, to)
+			case 1:
+				x.Renew()
+			default:
+				x.scope.dests.AddRange(from, min(to, dests))
+			}
+			x.draw(rng.Float64() * 1.2)
+			var stretch roaring.Bitmap
+			for at := x.tail; at < x.head; at++ {
+				stretch.Add(uint32(x.order.at(at)))
+			}
+			open := roaring.AndNot(&x.scope.dests, &x.reported)
+			if !open.Equals(&x.open) || !roaring.AndNot(&x.given, &stretch).IsEmpty() || !roaring.And(open, &stretch).Equals(roaring.And(open, &x.seen[InPlace])) {
+				t.Fatalf("seed %d: %v are open and %v drawn, but %v were looked at", seed, open, &stretch, &x.seen[InPlace])
+			}
+		}
+	}
+}

@@ -85,7 +85,7 @@ func (e *Search) AuditOrigin(d routeset.Dest) (news bool) {
 // widenAudit lists the candidates that the scope has gained, and reports whether the slice sufficed for that.
 func (e *Search) widenAudit() bool {
 	p := e.p
-	if len(p.shuffled) < max(p.Table.Dests(), 1) {
+	if p.shuffled == nil || p.shuffled.Len() < p.Table.Dests() {
 		p.shuffled = audit.NewOrder(max(p.Table.Dests(), 1), p.lots)
 	}
 	return !slices.ContainsFunc(e.Accounts(), func(of *report.Account) bool {

@@ -40,7 +40,7 @@ type Searcher struct {
 	// lots is the audits' own source of chance, so that their draws owe nothing to the other work's.
 	lots *rand.Rand
 	// shuffled is the order in which they draw destinations.
-	shuffled audit.Order
+	shuffled *audit.Order
 }
 
 // New returns one whose audits draw by lots.
