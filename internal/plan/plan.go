@@ -153,8 +153,11 @@ func (p *Planner) touch(v *scene.Vantage) {
 // Observe takes in the results that an entry stored.
 func (p *Planner) Observe(now route.Time, findings []shard.Finding) {
 	for i := range findings {
-		if i%64 == 63 {
-			p.term.Pause()
+		if i%spend.InStep == 0 {
+			if i > 0 {
+				p.term.Pause()
+			}
+			p.evidence.Warm(findings[i:min(i+spend.InStep, len(findings))])
 		}
 		p.observe(now, &findings[i])
 	}

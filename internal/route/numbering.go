@@ -61,6 +61,12 @@ func (n *Numbering) Add(a Addr) uint32 {
 	return number
 }
 
+// Clear empties it and keeps its room. That spoils whatever Addrs has returned.
+func (n *Numbering) Clear() {
+	n.addrs = n.addrs[:0]
+	clear(n.slots)
+}
+
 // Warm brings into the processor's cache the slots that finding the addresses will read, waiting for all of them at once.
 // What it returns means nothing, and only keeps the compiler from dropping the reads.
 //

@@ -18,6 +18,8 @@ type Atlas struct {
 	sets []*routeset.Set
 
 	hops []hop // by HopID
+	// routers is by HopID too. Every probe asks for its router, and following the links would wait for memory four times.
+	routers []routeset.HopID
 	// within lists each AS's hops.
 	within  map[route.ASN][]routeset.HopID
 	borders map[Border]int
@@ -72,38 +74,13 @@ func Draw(table *routeset.Table, sets []*routeset.Set, asOf func(route.Addr) rou
 			pause()
 		}
 	}
-	lastTree := make([]int32, len(a.hops))
-	for i, t := range trees {
-		for n := routeset.Node(1); int(n) < t.Nodes(); n++ {
-			if n%nodesAtOnce == 0 {
-				pause()
-			}
-			id, before, paths := t.HopID(n), t.HopID(t.Parent(n)), uint32(t.Size(n))
-			if id == 0 {
-				continue
-			}
-			h := &a.hops[id]
-			if h.paths += paths; lastTree[id] != int32(i+1) {
-				lastTree[id], h.vantages, h.keeper = int32(i+1), h.vantages+1, uint16(i)
-			}
-			if before != 0 {
-				h.before.offer(before, paths)
-				a.hops[before].after.offer(id, paths)
-			}
-			for up := t.Parent(n); before == 0 && up != 0; up = t.Parent(up) {
-				before = t.HopID(up)
-				h.unseen = before
-			}
-			if from := a.hops[before].as; from != h.as {
-				a.borders[BorderOf(from, h.as)] += int(paths)
-			}
-		}
-	}
-	a.within = map[route.ASN][]routeset.HopID{}
+	a.count(trees, pause)
+	a.within, a.routers = map[route.ASN][]routeset.HopID{}, make([]routeset.HopID, len(a.hops))
 	for id, h := range a.hops {
 		if id%nodesAtOnce == 0 {
 			pause()
 		}
+		a.routers[id] = a.seekRouter(routeset.HopID(id))
 		ases := []route.ASN{h.as, a.hops[cmp.Or(h.before.to, h.unseen)].as, a.hops[h.after.to].as}
 		for i, as := range ases {
 			if h.paths > 0 && as != 0 && !slices.Contains(ases[:i], as) {
@@ -113,6 +90,81 @@ func Draw(table *routeset.Table, sets []*routeset.Set, asOf func(route.Addr) rou
 	}
 	a.classify(trees, pause)
 	return a
+}
+
+// inStep is how many nodes' hops are fetched before any is used, so that the waits for memory overlap.
+const inStep = 256
+
+// tally is what count keeps of a hop: the last tree that had it, and the paths from one AS that borders has yet to be told of.
+type tally struct {
+	tree  int32
+	from  route.ASN
+	paths int
+}
+
+// count adds up the trees' hops, links and borders.
+func (a *Atlas) count(trees []*routeset.Tree, pause func()) {
+	tallies := make([]tally, len(a.hops))
+	tell := func(id routeset.HopID) {
+		if c := &tallies[id]; c.paths > 0 {
+			a.borders[BorderOf(c.from, a.hops[id].as)] += c.paths
+			c.paths = 0
+		}
+	}
+	var ids [inStep]routeset.HopID
+	var seen [inStep]struct {
+		as   route.ASN
+		tree int32
+	}
+	for i, t := range trees {
+		for first := 0; first < t.Nodes(); first += inStep {
+			if first > 0 && first%nodesAtOnce == 0 {
+				pause()
+			}
+			block := ids[:min(inStep, t.Nodes()-first)]
+			for k := range block {
+				block[k] = t.HopID(routeset.Node(first + k))
+			}
+			for k, id := range block {
+				seen[k].as, seen[k].tree = a.hops[id].as, tallies[id].tree
+			}
+			for k, id := range block {
+				if id == 0 {
+					continue
+				}
+				n, h, c := routeset.Node(first+k), &a.hops[id], &tallies[id]
+				if seen[k].tree != int32(i+1) && c.tree != int32(i+1) {
+					c.tree, h.vantages, h.keeper = int32(i+1), h.vantages+1, uint16(i)
+				}
+				if from := a.hops[a.link(t, n, id)].as; from != seen[k].as {
+					if from != c.from {
+						tell(id)
+					}
+					c.from, c.paths = from, c.paths+t.Size(n)
+				}
+			}
+		}
+	}
+	for id := range routeset.HopID(len(tallies)) {
+		if tell(id); id%nodesAtOnce == 0 {
+			pause()
+		}
+	}
+}
+
+// link counts a node's paths at its hop, and returns the last answering one before that.
+func (a *Atlas) link(t *routeset.Tree, n routeset.Node, id routeset.HopID) (before routeset.HopID) {
+	h, up, paths := &a.hops[id], t.Parent(n), uint32(t.Size(n))
+	h.paths += paths
+	if before = t.HopID(up); before != 0 {
+		h.before.offer(before, paths)
+		a.hops[before].after.offer(id, paths)
+	}
+	for ; before == 0 && up != 0; up = t.Parent(up) {
+		before = t.HopID(up)
+		h.unseen = before
+	}
+	return before
 }
 
 func (a *Atlas) hop(id routeset.HopID) hop {
@@ -127,6 +179,9 @@ func (a *Atlas) ID(addr route.Addr) routeset.HopID {
 	id, _ := a.table.HopID(addr)
 	return id
 }
+
+// Hops returns how many have a number by now.
+func (a *Atlas) Hops() int { return a.table.Hops() }
 
 // Paths returns how many of the trees' paths cross a hop.
 func (a *Atlas) Paths(id routeset.HopID) int { return int(a.hop(id).paths) }
@@ -145,6 +200,13 @@ func (a *Atlas) AS(addr route.Addr) route.ASN {
 // Router returns a number that most addresses of a hop's router share. An address is the far end of one link,
 // so all the hops that come before it are the router at the near end.
 func (a *Atlas) Router(id routeset.HopID) routeset.HopID {
+	if int(id) < len(a.routers) {
+		return a.routers[id]
+	}
+	return id
+}
+
+func (a *Atlas) seekRouter(id routeset.HopID) routeset.HopID {
 	for range 2 {
 		if next := a.hop(id).after.to; next != 0 {
 			id = a.hop(next).before.to

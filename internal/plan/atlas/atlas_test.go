@@ -1,6 +1,7 @@
 package atlas_test
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -160,5 +161,45 @@ func TestDrawingScatteredPathsAllocatesByThePaths(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if took := (after.TotalAlloc - before.TotalAlloc) / (vps * each); took > bytesEach || len(a.Sorting().Splits) != vps*each {
 		t.Errorf("it took %d bytes a path, and sorted %d origins", took, len(a.Sorting().Splits))
+	}
+}
+
+func TestAnAtlasCountsWhatTheRoutesHave(t *testing.T) {
+	rng, table := rand.New(rand.NewPCG(1, 1)), routeset.NewTable()
+	paths, vantages, carried := map[route.Addr]int{}, map[route.Addr]int{}, map[atlas.Border]int{}
+	var sets []*routeset.Set
+	for range 3 {
+		set, had := routeset.New(table), map[route.Addr]bool{}
+		for n := range 2000 {
+			r, from := route.Route{Stop: route.Gap}, route.ASN(0)
+			for ttl := range 5 {
+				hop := addr(byte(11 + rng.IntN(60)))
+				if ttl < 4 && rng.IntN(5) == 0 {
+					r.Hops = append(r.Hops, route.Silent)
+					continue
+				}
+				if r.Hops, had[hop], paths[hop] = append(r.Hops, hop), true, paths[hop]+1; from != asOf(hop) {
+					carried[atlas.BorderOf(from, asOf(hop))]++
+				}
+				from = asOf(hop)
+			}
+			set.Put(table.AddDest(route.AddrOf(netip.AddrFrom4([4]byte{240, 1, byte(n >> 8), byte(n)}))), r, 1, routeset.Probed)
+		}
+		for hop := range had {
+			vantages[hop]++
+		}
+		set.Refreeze()
+		sets = append(sets, set)
+	}
+	a := atlas.Draw(table, sets, asOf, func() {})
+	for hop, want := range paths {
+		if id := a.ID(hop); a.Paths(id) != want || a.Vantages(id) != vantages[hop] {
+			t.Errorf("%v has %d paths of %d vantage points, want %d of %d", hop, a.Paths(id), a.Vantages(id), want, vantages[hop])
+		}
+	}
+	for b, want := range carried {
+		if a.Carried(b) != want {
+			t.Errorf("%v carries %d paths, want %d", b, a.Carried(b), want)
+		}
 	}
 }

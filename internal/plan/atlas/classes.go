@@ -61,7 +61,7 @@ func (a *Atlas) classify(trees []*routeset.Tree, pause func()) {
 		}
 	}
 	var sortings []*alike.Sorting
-	s := a.newSorter()
+	s := a.newSorter(pause)
 	for _, t := range trees {
 		if t.Paths() > 0 {
 			sortings = append(sortings, s.sort(t, pause))

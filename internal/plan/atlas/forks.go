@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"changewatch.dev/changewatch/internal/plan/sieve"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -36,6 +37,8 @@ func ForkAt(z route.Zone) (f Fork) {
 type Forks struct {
 	hops        map[forkKey]forkHop
 	lost, level map[forkKey]route.Time
+	// sieve has the addresses of hops.
+	sieve *sieve.Sieve
 	// vp is the one whose local addresses it is asked about.
 	vp route.VP
 }
@@ -46,7 +49,7 @@ type forkKey struct {
 }
 
 // At returns the forks as a vantage point has them now. It is only for asking.
-func (f *Forks) At(vp route.VP) *Forks { return &Forks{f.hops, f.lost, f.level, vp} }
+func (f *Forks) At(vp route.VP) *Forks { return &Forks{f.hops, f.lost, f.level, f.sieve, vp} }
 
 func (f *Forks) key(hop route.Addr) forkKey {
 	if hop.Local() {
@@ -65,6 +68,7 @@ type forkHop struct {
 func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 	if f.hops == nil {
 		f.hops, f.lost, f.level = map[forkKey]forkHop{}, map[forkKey]route.Time{}, map[forkKey]route.Time{}
+		f.sieve = new(sieve.Sieve)
 	}
 	for i, h := range slices.Concat(fork.First, fork.Later) {
 		key := f.At(fork.VP).key(h)
@@ -75,6 +79,7 @@ func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 		was, known := f.hops[key]
 		if first := i < len(fork.First); !known || !first && was.first && !slices.Contains(fork.First, h) {
 			f.hops[key], news = forkHop{first, now}, true
+			f.sieve.Add(h)
 		}
 	}
 	for _, h := range fork.Lost {
@@ -90,7 +95,13 @@ func (f *Forks) Add(now route.Time, fork Fork) (news bool) {
 
 // Forget drops what was learnt longer ago than a time, since it may have been wrong, or have ceased to be true.
 func (f *Forks) Forget(now route.Time, after time.Duration) {
-	maps.DeleteFunc(f.hops, func(_ forkKey, h forkHop) bool { return now.Sub(h.seen) > after })
+	had := len(f.hops)
+	if maps.DeleteFunc(f.hops, func(_ forkKey, h forkHop) bool { return now.Sub(h.seen) > after }); len(f.hops) < had {
+		*f.sieve = sieve.Sieve{}
+		for key := range f.hops {
+			f.sieve.Add(key.hop)
+		}
+	}
 	for _, hops := range [...]map[forkKey]route.Time{f.lost, f.level} {
 		maps.DeleteFunc(hops, func(_ forkKey, at route.Time) bool { return now.Sub(at) > after })
 	}
@@ -100,6 +111,9 @@ func (f *Forks) Forget(now route.Time, after time.Duration) {
 func (f *Forks) Lost(hop route.Addr) bool { return f.lost[forkKey{hop, f.vp}] != 0 }
 
 func (f *Forks) find(hop route.Addr) (forkHop, bool) {
+	if f.sieve == nil || !f.sieve.MayHave(hop) {
+		return forkHop{}, false
+	}
 	if h, ok := f.hops[f.key(hop)]; ok && !f.Lost(hop) {
 		return h, true
 	}

@@ -21,11 +21,16 @@ type Reader struct {
 	// afoot reports whether replies in a zone are changing for reasons that have nothing to do with balancers.
 	afoot func(route.Zone) bool
 
-	vantages []*View
-	hearings hearings
-	forks    atlas.Forks
-	ways     ways
-	refusers refusers
+	vantages     []*View
+	hearings     hearings
+	forks        atlas.Forks
+	ways         ways
+	refusers     refusers
+	warmth       warmth
+	lastSiblings struct {
+		asked  siblingsQuestion
+		answer poll
+	}
 	// rationedAfter holds when the refusals beyond each hop that ends in a gap were last seen to be rationed.
 	rationedAfter map[route.Addr]route.Time
 }

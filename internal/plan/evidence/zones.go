@@ -24,9 +24,18 @@ func (v *View) Zones(now route.Time, old, next route.Route) []route.Zone {
 
 // Diamond reports whether a zone's sides can be the ways of a balancer, which are short, and stay inside its AS.
 func (p *Reader) Diamond(z route.Zone) bool {
-	return z.Join.Answers() && max(len(z.Old), len(z.New)) <= LegSpan && !slices.ContainsFunc(slices.Concat(z.Old, z.New), func(h route.Addr) bool {
-		return h.Answers() && p.Atlas.AS(h) != p.Atlas.AS(z.Join) && p.Atlas.AS(h) != p.Atlas.AS(z.Branch)
+	if !z.Join.Answers() || max(len(z.Old), len(z.New)) > LegSpan {
+		return false
+	}
+	join, branch := p.Atlas.AS(z.Join), p.Atlas.AS(z.Branch)
+	return !eitherSide(z, func(h route.Addr) bool {
+		as := p.Atlas.AS(h)
+		return h.Answers() && as != join && as != branch
 	})
+}
+
+func eitherSide(z route.Zone, picked func(route.Addr) bool) bool {
+	return slices.ContainsFunc(z.Old, picked) || slices.ContainsFunc(z.New, picked)
 }
 
 // Busy reports whether a zone left a hop that more paths cross than stale imports would send over a spare link.

@@ -2,7 +2,6 @@
 package pace
 
 import (
-	"maps"
 	"time"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -33,9 +32,15 @@ const (
 // Pacer books probes at routers. The zero value is ready to use.
 type Pacer struct {
 	epoch route.Time
-	// routers holds those that have been booked lately.
-	routers map[routeset.HopID]*router
+	// routers holds those that have been booked lately. places has one more than each one's index there, by its number.
+	routers []router
+	places  []uint32
+	// madeUp stands in for places from firstMadeUp on.
+	madeUp map[routeset.HopID]uint32
 }
+
+// From firstMadeUp on, numbers are no hop's. They are hashes that stand for routers which no route has shown.
+const firstMadeUp = 1 << 31
 
 type router struct {
 	// booked is the second, from the epoch, until which its replies are spoken for.
@@ -47,6 +52,7 @@ type router struct {
 	// replies counts those in the window that began at a second, and earlier those in the one before.
 	began            float64
 	replies, earlier float32
+	id               routeset.HopID
 }
 
 func (r *router) advance(second float64) {
@@ -60,9 +66,59 @@ func (r *router) advance(second float64) {
 
 // Forget lets go of the routers that have not been booked lately. A ration is kept for longer.
 func (p *Pacer) Forget(now route.Time) {
-	maps.DeleteFunc(p.routers, func(_ routeset.HopID, r *router) bool {
-		return p.second(now)-r.booked > 60 || r.ration == 0 && p.second(now)-r.booked > 10
-	})
+	kept := p.routers[:0]
+	for _, r := range p.routers {
+		if idle := p.second(now) - r.booked; idle > 60 || r.ration == 0 && idle > 10 {
+			p.place(r.id, 0)
+		} else {
+			kept = append(kept, r)
+			p.place(r.id, len(kept))
+		}
+	}
+	p.routers = kept
+}
+
+func (p *Pacer) place(id routeset.HopID, at int) {
+	switch {
+	case id < firstMadeUp:
+		if lack := int(id) + 1 - len(p.places); lack > 0 {
+			p.places = append(p.places, make([]uint32, lack)...)
+		}
+		p.places[id] = uint32(at)
+	case at == 0:
+		delete(p.madeUp, id)
+	case p.madeUp == nil:
+		p.madeUp = map[routeset.HopID]uint32{id: uint32(at)}
+	default:
+		p.madeUp[id] = uint32(at)
+	}
+}
+
+// find returns nil for a router that has not been booked lately.
+func (p *Pacer) find(id routeset.HopID) *router {
+	var at uint32
+	if int(id) < len(p.places) {
+		at = p.places[id]
+	} else if id >= firstMadeUp {
+		at = p.madeUp[id]
+	}
+	if at == 0 {
+		return nil
+	}
+	return &p.routers[at-1]
+}
+
+// Warm brings some routers into the processor's cache, waiting for all of them at once. What it returns only keeps the reads from being dropped.
+//
+//go:noinline
+func (p *Pacer) Warm(ids []routeset.HopID) (sum uint32) {
+	if len(p.routers) == 0 || len(p.places) == 0 {
+		return 0
+	}
+	for _, id := range ids {
+		sum += uint32(p.routers[max(p.places[min(int(id), len(p.places)-1)], 1)-1].id)
+	}
+	return sum
 }
 
 func (p *Pacer) second(now route.Time) float64 {
@@ -74,7 +130,7 @@ func (p *Pacer) second(now route.Time) float64 {
 
 // Free reports whether a router has room for a probe. Router zero, which stands for any unknown one, always has.
 func (p *Pacer) Free(now route.Time, id routeset.HopID, u Urgency) bool {
-	r := p.routers[id]
+	r := p.find(id)
 	return r == nil || r.booked <= p.second(now)+time.Duration(u).Seconds()
 }
 
@@ -83,13 +139,11 @@ func (p *Pacer) Book(now route.Time, id routeset.HopID, probes, rate float64) {
 	if id == 0 {
 		return
 	}
-	if p.routers == nil {
-		p.routers = map[routeset.HopID]*router{}
-	}
-	r := p.routers[id]
+	r := p.find(id)
 	if r == nil {
-		r = &router{}
-		p.routers[id] = r
+		p.routers = append(p.routers, router{id: id})
+		p.place(id, len(p.routers))
+		r = &p.routers[len(p.routers)-1]
 	}
 	if r.rate = float32(rate); r.ration > 0 {
 		rate = min(rate, float64(r.ration))
@@ -100,12 +154,13 @@ func (p *Pacer) Book(now route.Time, id routeset.HopID, probes, rate float64) {
 
 // Rations reports whether a router has been leaving probes unanswered.
 func (p *Pacer) Rations(id routeset.HopID) bool {
-	return p.routers[id] != nil && p.routers[id].ration > 0
+	r := p.find(id)
+	return r != nil && r.ration > 0
 }
 
 // Answered notes a reply. A ration grows by a tenth a second while it is used, until it no longer binds.
 func (p *Pacer) Answered(now route.Time, id routeset.HopID) {
-	r := p.routers[id]
+	r := p.find(id)
 	if r == nil {
 		return
 	}
@@ -120,7 +175,7 @@ func (p *Pacer) Answered(now route.Time, id routeset.HopID) {
 // Silent notes a probe that a router should have answered. If there are many, its ration is a little under the rate at which
 // it has answered this shard. Those rates add up to the router's own ration, so shards need not confer.
 func (p *Pacer) Silent(now route.Time, id routeset.HopID) {
-	r := p.routers[id]
+	r := p.find(id)
 	if r == nil {
 		return
 	}
@@ -132,7 +187,7 @@ func (p *Pacer) Silent(now route.Time, id routeset.HopID) {
 
 // Excuse forgets a router's silence, which has turned out to have had another cause.
 func (p *Pacer) Excuse(id routeset.HopID) {
-	if r := p.routers[id]; r != nil {
+	if r := p.find(id); r != nil {
 		r.ration, r.silence = 0, 0
 	}
 }

@@ -106,7 +106,11 @@ func (p *Routine) listChores(now route.Time, v *Beat) {
 	room := int(min(c.share, v.RestShare(now)) * float64(limit) / 2)
 	for range min(n, limit/2+1) {
 		d := term.Some(p.rng, doubted)
-		if q := v.Question(d); room > 0 && checkable(q) && ripe(now, q) && !v.Outdated(d) {
+		var q shard.Question
+		if room > 0 {
+			q = v.Question(d)
+		}
+		if checkable(q) && ripe(now, q) && !v.Outdated(d) {
 			quick, room = append(quick, d), room-bits.OnesCount64(uint64(q.TTLs))
 		} else {
 			c.doubted = append(c.doubted, d)

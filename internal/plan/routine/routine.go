@@ -45,9 +45,15 @@ type Routine struct {
 	ranks  ranks
 	// nextDeck is when another may be drawn.
 	nextDeck route.Time
+	dealer   watch.Dealer
 	// listed holds the watchlist's destinations, and listedPacer spaces their traces at each router.
 	listed      watchlist.Index
 	listedPacer pace.Pacer
+	// warmth is room for warmWatch.
+	warmth struct {
+		paths []routeset.Want
+		hops  []route.Addr
+	}
 }
 
 // New returns one with no vantage point yet.

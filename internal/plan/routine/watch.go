@@ -1,6 +1,7 @@
 package routine
 
 import (
+	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/pace"
@@ -42,6 +43,8 @@ func (v *Beat) WatchOrders(now route.Time, room int, orders []probe.Order) []pro
 		room -= len(orders) - before
 	}
 	v.oweTurns(now)
+	v.warmWatch(room)
+	orders = slices.Grow(orders, max(room, 0)+2)
 	for range min(int(v.turnsOwed), paths) {
 		turn()
 	}
@@ -64,6 +67,29 @@ func (v *Beat) WatchOrders(now route.Time, room int, orders []probe.Order) []pro
 	return orders
 }
 
+// warmWatch brings into the processor's cache the paths that so many checks are likely to be of, and their routers.
+// One by one, each would wait for memory some twenty times.
+func (v *Beat) warmWatch(checks int) {
+	w := &v.p.warmth
+	owed := max(int(v.turnsOwed), 0)
+	checks = min(max(checks-owed, 0), spend.InStep)
+	picks := v.deck[:min(len(v.deck), int(float64(checks)*(1-TurnShare-recentShare/2)+0.5))]
+	w.paths, w.hops = w.paths[:0], w.hops[:0]
+	for _, pick := range picks {
+		w.paths = append(w.paths, routeset.Want{Set: v.Routes, Dest: pick.Dest})
+	}
+	for d := range v.turn.Coming(min(owed, spend.InStep) + int(float64(checks)*TurnShare+0.5)) {
+		w.paths = append(w.paths, routeset.Want{Set: v.Routes, Dest: d})
+	}
+	routeset.Routes(w.paths, func(r route.Route) bool {
+		if i := len(w.hops); i < len(picks) {
+			w.hops = append(w.hops, r.At(int(picks[i].TTL)))
+		}
+		return true
+	})
+	v.p.spend.WarmWatch(w.hops)
+}
+
 // pick chooses a check that is no path's turn, by a random number below 1.
 func (p *Routine) pick(now route.Time, v *Beat, x float64) (watch.Pick, bool) {
 	tree, overlay := v.Routes.Tree(), v.Routes.Overlay()
@@ -79,11 +105,7 @@ func (p *Routine) pick(now route.Time, v *Beat, x float64) (watch.Pick, bool) {
 		p.nextDeck = now.Add(time.Duration(tree.Nodes()) * 30 * time.Nanosecond)
 		// Decks of different lengths run out at different times, which spreads the work of drawing them.
 		n := min(v.Budget()*(deckSeconds/2+p.rng.IntN(deckSeconds)), 4*tree.Paths())
-		slight := float64(watch.Slight)
-		if v.Roomy() {
-			slight = 1
-		}
-		v.deck = watch.Links(tree, p.Atlas, p.Shards, n+1, slight, p.rng, p.Pause)
+		v.deck = p.dealer.Links(tree, p.Atlas, p.Shards, n+1, v.Roomy(), p.rng, p.Pause)
 		p.Worked(uint64(tree.Nodes()))
 	}
 	if len(v.deck) == 0 {

@@ -76,7 +76,9 @@ func (v *Prober) likely(t *Task) Booking {
 	return b
 }
 
-func (p *Spender) standIn(stored route.Addr) route.Addr { return cmp.Or(p.standIns[stored], stored) }
+func (p *Spender) standIn(stored route.Addr) route.Addr {
+	return cmp.Or(p.standIns.Get(stored), stored)
+}
 
 // bookCap counts a task's probes as its order is given.
 func (v *Prober) bookCap(now route.Time, t *Task) {
@@ -103,9 +105,9 @@ func (v *Prober) settleCap(now route.Time, b Booking, f *shard.Finding) {
 	if r.Trace == nil && r.Hop.Answers() && r.Hop != r.Dest {
 		hits = append(hits, p.Hit(r.Hop, 1))
 		if f.Verdict == shard.Confirmed {
-			delete(p.standIns, r.Hop)
-		} else if was := v.Stored(f.Dest).At(int(r.TTL)); was.Answers() && was != r.Hop {
-			p.standIns[was] = r.Hop
+			p.standIns.Delete(r.Hop)
+		} else if was := v.storedHop(f.Dest, int(r.TTL)); was.Answers() && was != r.Hop {
+			p.standIns.Set(was, r.Hop)
 		}
 	}
 	p.charge(now, -1, b.Hits)

@@ -147,7 +147,13 @@ func (v *Prober) Stored(d routeset.Dest) route.Route {
 	return r
 }
 
-// Crosses reports whether that has a hop.
+func (v *Prober) storedHop(d routeset.Dest, ttl int) route.Addr {
+	var buf [route.MaxHops + 1]route.Addr
+	r, _ := v.Routes.Route(d, buf[:0])
+	return r.At(ttl)
+}
+
+// Crosses reports whether a path's stored route has a hop.
 func (v *Prober) Crosses(d routeset.Dest, hop route.Addr) bool {
 	var buf [route.MaxHops + 1]route.Addr
 	r, _ := v.Routes.Route(d, buf[:0])

@@ -51,7 +51,7 @@ type watchCap struct {
 
 // BookWatch reserves a routine check at a router, if that has room. There is less while events are open.
 func (p *Spender) BookWatch(now route.Time, hop route.Addr, events bool) bool {
-	c, id := &p.watchCap, p.Atlas.ID(p.names.of(p.Term, hop))
+	c, id := &p.watchCap, p.names.number(p.Term, hop, p.Router(hop))
 	if !c.pacer.Free(now, id, pace.Urgent) {
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/pool"
+	"changewatch.dev/changewatch/internal/plan/sieve"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -21,8 +22,9 @@ type Spender struct {
 	watchCap watchCap
 	names    names
 	// standIns leads from a stored hop to the one that has lately answered in its place.
-	standIns map[route.Addr]route.Addr
+	standIns sieve.Map[route.Addr]
 	scratch  []pace.Hit
+	chains   chains
 	excluded exclusions
 	// traces holds when a mismatch at each hop was last sent to be traced.
 	traces map[route.Addr]route.Time
@@ -30,7 +32,7 @@ type Spender struct {
 
 // New returns one that keeps all shards together to hopCap probes a second at each router.
 func New(t *term.Term, rng *rand.Rand, hopCap int) *Spender {
-	return &Spender{Term: t, rng: rng, cap: pace.Cap{Limit: float64(hopCap), Share: 1 / float64(t.Shards)}, traces: map[route.Addr]route.Time{}, standIns: map[route.Addr]route.Addr{}}
+	return &Spender{Term: t, rng: rng, cap: pace.Cap{Limit: float64(hopCap), Share: 1 / float64(t.Shards)}, traces: map[route.Addr]route.Time{}}
 }
 
 // ReportLoads adds the busiest routers to a report.
@@ -49,5 +51,5 @@ func (p *Spender) Tidy(now route.Time) {
 	p.Pacer.Forget(now)
 	p.watchCap.pacer.Forget(now)
 	clear(p.traces)
-	clear(p.standIns)
+	p.standIns.Clear()
 }

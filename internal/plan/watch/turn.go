@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -59,6 +60,14 @@ func (t *Turn) Next(routes *routeset.Set, rng *rand.Rand) (routeset.Dest, bool) 
 	next := t.ahead[0]
 	t.ahead = t.ahead[1:]
 	return next.dest(), true
+}
+
+// Coming yields the next n paths, or fewer at the end of a leg.
+func (t *Turn) Coming(n int) iter.Seq[routeset.Dest] {
+	return func(yield func(routeset.Dest) bool) {
+		for i := 0; i < min(n, len(t.ahead)) && yield(t.ahead[i].dest()); i++ {
+		}
+	}
 }
 
 // holds reports whether the leg of this number has a place.

@@ -3,6 +3,7 @@ package watch_test
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
@@ -30,7 +31,7 @@ func plant(paths int) (*routeset.Table, *routeset.Set) {
 func TestALinkIsWatchedByAboutTheRootOfItsPaths(t *testing.T) {
 	table, set := plant(60_600)
 	a := atlas.Draw(table, []*routeset.Set{set}, func(route.Addr) route.ASN { return 0 }, func() {})
-	picks, counts := watch.Links(set.Tree(), a, 1, 10_000, watch.Slight, rand.New(rand.NewPCG(1, 1)), func() {}), map[route.Addr]int{}
+	picks, counts := new(watch.Dealer).Links(set.Tree(), a, 1, 10_000, false, rand.New(rand.NewPCG(1, 1)), func() {}), map[route.Addr]int{}
 	for _, pick := range picks {
 		r, _ := set.Route(pick.Dest, nil)
 		counts[r.At(int(pick.TTL))]++
@@ -67,5 +68,25 @@ func TestANewTurnStartsAmongThePathsThatHaveWaitedLongest(t *testing.T) {
 	d, _ := second.Next(set, rng)
 	if _, checked := set.Times(d); checked > 1000*(paths/2+paths/10) {
 		t.Errorf("it starts at a path that was checked in step %d of %d", checked/1000, paths+paths/2)
+	}
+}
+
+func TestADealerDrawsTheSameWhateverItDrewBefore(t *testing.T) {
+	var used watch.Dealer
+	var sets []*routeset.Set
+	var atlases []*atlas.Atlas
+	for _, paths := range []int{40, 700, 3000} {
+		table, set := plant(paths)
+		sets, atlases = append(sets, set), append(atlases, atlas.Draw(table, []*routeset.Set{set}, func(route.Addr) route.ASN { return 0 }, func() {}))
+	}
+	rng := rand.New(rand.NewPCG(1, 1))
+	for step := range uint64(200) {
+		i, shards, roomy := rng.IntN(len(sets)), 1+rng.IntN(2), rng.IntN(2) == 0
+		draw := func(d *watch.Dealer) []watch.Pick {
+			return d.Links(sets[i].Tree(), atlases[i], shards, 500, roomy, rand.New(rand.NewPCG(step, 1)), func() {})
+		}
+		if !slices.Equal(draw(&used), draw(new(watch.Dealer))) {
+			t.Fatalf("step %d: a new dealer draws other picks", step)
+		}
 	}
 }

@@ -163,7 +163,12 @@ func (l *Leader) Plan(now Now) (more bool) {
 		}
 		// On a busy server this is long after the call began, and orders that seem old are dropped.
 		made := max(now.Mono, l.pause())
-		l.tray.with(func() { p.orders, p.ordered, p.want = append(p.orders, orders...), made, nil })
+		l.tray.with(func() {
+			if len(p.orders) > 0 {
+				orders = append(p.orders, orders...)
+			}
+			p.orders, p.ordered, p.want = orders, made, nil
+		})
 		if rest := hungry[i+1:]; len(rest) > 0 && began != 0 && made-began >= slice {
 			l.planning.yielded = made
 			l.tray.with(func() { l.tray.hungry = append(rest, l.tray.hungry...) })
