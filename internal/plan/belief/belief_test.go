@@ -36,7 +36,7 @@ func newSite(seed uint64) site {
 
 func (s site) draw() path { return path{s.rng.IntN(sources), s.rng.IntN(legs), s.rng.IntN(origins)} }
 
-func (s site) row(p path) *belief.Row { return s.Row(belief.Source(p.source), belief.Leg(p.leg)) }
+func (s site) row(p path) belief.Row { return s.Row(belief.Source(p.source), belief.Leg(p.leg)) }
 
 func (s site) sample(n int, fair bool, moved func(path) bool) {
 	for range n {

@@ -22,9 +22,9 @@ var unknown = weight{0, 1}
 
 func newCones() cones { return cones{map[alike.Upstream]int32{}, []weight{unknown}} }
 
-// traits returns the numbers of a class's weights.
-func (c *cones) traits(above []alike.Upstream) []int32 {
-	traits := make([]int32, 1, 2*len(above)+1)
+// appendTraits appends the numbers of a class's weights.
+func (c *cones) appendTraits(traits []int32, above []alike.Upstream) []int32 {
+	traits = append(traits, 0)
 	for _, u := range above {
 		for _, key := range [...]alike.Upstream{u.AnyLength(), u} {
 			i, known := c.index[key]

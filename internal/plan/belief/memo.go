@@ -6,7 +6,8 @@ import "changewatch.dev/changewatch/internal/plan/atlas"
 
 // Memo saves looking up the witness of one row and class again. The zero value has none.
 type Memo struct {
-	ranking *ranking
+	// ranking is the number of its class in the word, once that has been ranked.
+	ranking classNumber
 	// at is the word's version, and epoch the model's.
 	at       uint32
 	epoch    uint16
@@ -42,9 +43,9 @@ func (n *news) since(version uint32, o atlas.Origin) bool {
 }
 
 // recall returns the witness of the row and class that a memo is for.
-func (m *Model) recall(memo *Memo, r *Row, c atlas.Class) Witness {
+func (m *Model) recall(memo *Memo, r Row, c atlas.Class) Witness {
 	if memo.epoch != m.epoch {
-		memo.ranking = nil
+		memo.ranking = 0
 	}
 	if memo.epoch != m.epoch || m.word.news.since(memo.at, c.Origin) {
 		n, count := m.nearest(r, c)
@@ -52,7 +53,7 @@ func (m *Model) recall(memo *Memo, r *Row, c atlas.Class) Witness {
 	}
 	w := Witness{Nearness: memo.nearness, lean: memo.lean}
 	if m.ranks(w.Nearness) {
-		if memo.ranking == nil {
+		if memo.ranking == 0 {
 			memo.ranking = m.word.ranking(c)
 		}
 		w.rank = m.word.rank(memo.ranking)

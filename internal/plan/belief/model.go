@@ -11,15 +11,9 @@ import (
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-// Leg is a hash of the hops by which a path enters, crosses and leaves the hop's AS.
-type Leg uint32
-
-// Source is a hash of the ASes that a path crosses before its leg.
-type Source uint32
-
 // Sample is what one probe or trace showed of one path.
 type Sample struct {
-	Row   *Row
+	Row   Row
 	Class atlas.Class
 	Dest  routeset.Dest
 	At    route.Time
@@ -54,130 +48,49 @@ type Witness struct {
 	rank rank
 }
 
-// standing is all the evidence on a path, reduced to its kind.
-type standing struct {
-	Witness
-	leg, source lean
-}
-
-// key is a standing in a form that is quick to look up.
-type key uint32
-
-func (s standing) key() key {
-	return key(s.Nearness)<<24 | key(s.lean)<<16 | key(s.rank)<<8 | key(s.leg)<<4 | key(s.source)
-}
-
-type leg struct {
-	Count
-	// records holds its own record under each standing: a hash may split one leg while the others move whole.
-	records map[key]Count
-}
-
-// Row is the paths that share a source and a leg.
-type Row struct {
-	Source Source
-	Leg    Leg
-
-	leg    *leg
-	source *Count
-	// last saves working out the same estimate for each of a run of classes.
-	last struct {
-		version int
-		witness Witness
-		Estimate
-	}
-}
-
-// OnLeg returns the count of the row's leg, in which each origin has one say.
-func (r *Row) OnLeg() Count { return r.leg.Count }
-
-// FromSource returns the count of the row's source.
-func (r *Row) FromSource() Count { return *r.source }
-
-type rowKey struct {
-	Source
-	Leg
-}
-
-// cellKey has no padding, which makes it quick to hash.
-type cellKey struct {
-	origin   atlas.Origin
-	alike    routeset.Dest
-	source   Source
-	leg      Leg
-	nearness uint32
-}
-
 // Model holds the samples of one site.
 type Model struct {
-	word    *Word
-	version int
+	rows
+	word *Word
 	// epoch changes when all memos are void.
-	epoch   uint16
-	rows    map[rowKey]*Row
-	legs    map[Leg]*leg
-	sources map[Source]*Count
-	cells   map[cellKey]Count
-	sampled map[atlas.Origin]bool
+	epoch uint16
+	cells cells
 	// first and log are all that it has counted.
 	first Count
 	log   []entry
-	// judged holds the chance of each standing, as of a version.
-	judged   map[key]float64
-	judgedAt int
-	record
+	// judged holds what the samples so far say of each standing.
+	judged map[key]verdict
+	// inHand has the cells and the word's count of the origin that was last asked about, as of the word's version.
+	inHand struct {
+		origin  atlas.Origin
+		version uint32
+		epoch   uint16
+		cells   []cell
+		word    Count
+	}
+	history
 }
 
-// record is how the fair samples turned out, by what was known when they came.
-type record struct {
+// history is how the fair samples turned out, by what was known when they came.
+type history struct {
 	// fresh counts those that had no witness on their own leg.
 	fresh Count
 	// surprises counts those that went against their witness, and expected how many would have if it meant nothing.
 	surprises, expected [nearnesses]float64
 	byWitness           [nearnesses][leans]Count
-	byRank              map[key]Count
-	// byLeg and bySource leave the other part of a standing out.
-	byLeg, bySource, byStanding map[key]Count
-}
-
-func newRecord(first Count) record {
-	return record{fresh: first, byRank: map[key]Count{}, byLeg: map[key]Count{}, bySource: map[key]Count{}, byStanding: map[key]Count{}}
+	records             records
 }
 
 // New returns a model that starts from some fair samples of the whole site.
 func New(word *Word, first Count) *Model {
-	return &Model{
-		word: word, version: 1, epoch: 1, rows: map[rowKey]*Row{}, legs: map[Leg]*leg{}, sources: map[Source]*Count{}, cells: map[cellKey]Count{},
-		sampled: map[atlas.Origin]bool{}, judged: map[key]float64{}, first: first, record: newRecord(first),
-	}
+	return &Model{word: word, epoch: 1, judged: map[key]verdict{}, first: first, history: history{fresh: first}}
 }
 
 // Listen makes the model part of another event.
 func (m *Model) Listen(word *Word) { m.word, m.epoch = word, m.epoch+1 }
 
-// Row returns the row of a source and a leg.
-func (m *Model) Row(s Source, l Leg) *Row {
-	key := rowKey{s, l}
-	if m.rows[key] == nil {
-		if m.legs[l] == nil {
-			m.legs[l] = &leg{}
-		}
-		if m.sources[s] == nil {
-			m.sources[s] = &Count{}
-		}
-		m.rows[key] = &Row{Source: s, Leg: l, leg: m.legs[l], source: m.sources[s]}
-	}
-	return m.rows[key]
-}
-
-func cellsOf(r *Row, c atlas.Class) [3]cellKey {
-	return [...]cellKey{
-		{c.Origin, c.Alike, r.Source, r.Leg, uint32(Twin)}, {c.Origin, c.Alike, 0, r.Leg, uint32(SameLegAndAlike)}, {c.Origin, 0, 0, r.Leg, uint32(SameLegAndOrigin)},
-	}
-}
-
 // Witness returns the nearest evidence on a row's paths to a class, and its count.
-func (m *Model) Witness(r *Row, c atlas.Class) (Witness, Count) {
+func (m *Model) Witness(r Row, c atlas.Class) (Witness, Count) {
 	n, count := m.nearest(r, c)
 	w := Witness{Nearness: n, lean: count.roughLean()}
 	if m.ranks(n) {
@@ -186,22 +99,23 @@ func (m *Model) Witness(r *Row, c atlas.Class) (Witness, Count) {
 	return w, count
 }
 
-func (m *Model) nearest(r *Row, c atlas.Class) (Nearness, Count) {
-	if r.leg.Total() > 0 && m.sampled[c.Origin] && m.cells[cellsOf(r, c)[2]].Total() > 0 {
-		for _, key := range cellsOf(r, c) {
-			if count := m.cells[key]; count.Total() > 0 {
-				return Nearness(key.nearness), count
-			}
+func (m *Model) nearest(r Row, c atlas.Class) (Nearness, Count) {
+	o := &m.inHand
+	if o.origin != c.Origin || o.version != m.word.news.version || o.epoch != m.epoch {
+		o.origin, o.version, o.epoch, o.cells, o.word = c.Origin, m.word.news.version, m.epoch, m.cells.of(c.Origin), m.word.origins[c.Origin]
+	}
+	if len(o.cells) > 0 && m.OnLeg(r).Total() > 0 {
+		if n, count := nearest(o.cells, r, c.Alike); count.Total() > 0 {
+			return n, count
 		}
 	}
-	origin := m.word.origins[c.Origin]
-	if origin.Total() == 0 {
+	if o.word.Total() == 0 {
 		return SameProvider, Count{}
 	}
-	if alike := m.word.alike[c.Alike]; alike.Total() > 0 {
+	if alike := m.word.alike(c); alike.Total() > 0 {
 		return RoutedAlike, alike
 	}
-	return SameOrigin, origin
+	return SameOrigin, o.word
 }
 
 // ranks reports whether the cones have a say beside such a witness. Where all move, or an origin's classes move together, they explain nothing.
@@ -236,45 +150,41 @@ func (m *Model) mistrust(n Nearness) float64 {
 
 // Add takes in a sample.
 func (m *Model) Add(s Sample) {
-	m.version++
-	m.word.news.note(s.Class.Origin)
-	r := s.Row
-	w, count := m.Witness(r, s.Class)
-	m.log = append(m.log, entry{s, w, count})
-	m.count(entry{s, w, count})
+	e := entryOf(s)
+	var count Count
+	e.witness, count = m.Witness(s.Row, s.Class)
+	e.flags |= flagsOf(count)
+	m.log = append(m.log, e)
+	m.count(e)
 	// A stay speaks of its destination only where others do move.
-	if s.Moved || (r.leg.moves() || r.leg.Total() < 3) && r.source.moves() || len(m.sources) == 1 && m.fresh.Moved > 0 && r.leg.Total() < 3 {
+	if leg := m.OnLeg(s.Row); s.Moved || (leg.moves() || leg.Total() < 3) && m.FromSource(s.Row).moves() || len(m.sources) == 1 && m.fresh.Moved > 0 && leg.Total() < 3 {
 		m.word.add(s)
 	}
+	m.word.news.note(s.Class.Origin)
 }
 
 func (m *Model) count(e entry) {
-	s, r, w, count := e.Sample, e.Row, e.witness, e.count
-	against := count.Total() > 0 && (count.Moved > count.Stayed) != s.Moved
-	if s.Fair {
-		m.score(r, w, count, s.Moved, against)
+	moved := e.is(hasMoved)
+	against := e.is(witnessed) && e.is(witnessMoved) != moved
+	if e.is(fair) {
+		m.score(e, against)
 	}
 	// A cell has one say in its leg, and another if it turns out to be divided. Otherwise a large origin would outvote the rest.
-	if w.Nearness < SameLegAndOrigin || against && count.Total() <= 2 {
-		r.leg.Add(s.Moved)
+	divided := against && e.is(witnessSlight)
+	if e.witness.Nearness < SameLegAndOrigin || divided {
+		m.legs[e.row.leg].add(moved)
 	}
-	if w.Nearness < Twin || against && count.Total() <= 2 {
-		r.source.Add(s.Moved)
+	if e.witness.Nearness < Twin || divided {
+		m.sources[e.row.source].add(moved)
 	}
-	m.mark(s)
+	m.cells.add(e.row, e.class(), moved)
 }
 
-func (m *Model) mark(s Sample) {
-	for _, key := range cellsOf(s.Row, s.Class) {
-		bump(m.cells, key, s.Moved)
-	}
-	m.sampled[s.Class.Origin] = true
-}
-
-func (m *Model) score(r *Row, w Witness, count Count, moved, against bool) {
-	if count.Total() > 0 {
+func (m *Model) score(e entry, against bool) {
+	w, moved := e.witness, e.is(hasMoved)
+	if e.is(witnessed) {
 		chance := m.Rate()
-		if count.Moved > count.Stayed {
+		if e.is(witnessMoved) {
 			chance = 1 - chance
 		}
 		if m.expected[w.Nearness] += chance; against {
@@ -284,16 +194,15 @@ func (m *Model) score(r *Row, w Witness, count Count, moved, against bool) {
 	if w.Nearness < SameLegAndOrigin {
 		m.fresh.Add(moved)
 	}
-	s := standing{w, r.leg.lean(), r.source.lean()}
+	k := m.standingOf(e.row, w).key()
 	m.byWitness[w.Nearness][w.lean].Add(moved)
-	bump(m.byRank, standing{Witness: w}.key(), moved)
-	bump(m.byLeg, standing{Witness: w, leg: s.leg}.key(), moved)
-	bump(m.bySource, standing{Witness: w, source: s.source}.key(), moved)
-	bump(m.byStanding, s.key(), moved)
-	if r.leg.records == nil {
-		r.leg.records = map[key]Count{}
-	}
-	bump(r.leg.records, s.key(), moved)
+	m.records.add(k, moved)
+	m.legs[e.row.leg].records.add(k, moved)
+	clear(m.judged)
+}
+
+func (m *Model) standingOf(r Row, w Witness) standing {
+	return standing{w, m.legs[r.leg].leans, m.sources[r.source].leans}
 }
 
 // Estimate is a belief about one path.
@@ -306,61 +215,52 @@ type Estimate struct {
 	Unsampled bool
 }
 
-// Estimate judges a row's paths to a class. Each record refines the one before, as far as it has the samples to.
-func (m *Model) Estimate(r *Row, c atlas.Class, memo *Memo) Estimate {
-	w := m.recall(memo, r, c)
-	if r.last.version == m.version && r.last.witness == w {
-		return r.last.Estimate
-	}
-	s := standing{w, r.leg.lean(), r.source.lean()}
-	if m.judgedAt != m.version {
-		m.judgedAt = m.version
-		clear(m.judged)
-	}
-	chance, known := m.judged[s.key()]
-	if !known {
-		chance = m.judge(s)
-		m.judged[s.key()] = chance
-	}
-	own := r.leg.records[s.key()]
-	e := Estimate{Chance: own.Rate(chance, 8), Like: m.ranked(w, w.rank).Total() + m.fresh.Total()/4, OnLeg: own.Total(), Unsampled: w.Nearness == SameProvider}
-	// Where many have stayed, a few moves in a row are luck, and each record would take them for news again.
-	if e.Unsampled && m.Rate() < 0.9 && m.byStanding[s.key()].Total() < 8 {
-		e.Chance = min(e.Chance, 0.9)
-	}
-	r.last.version, r.last.witness, r.last.Estimate = m.version, w, e
-	return e
+// verdict is what holds of a standing, whichever leg it is on.
+type verdict struct {
+	chance, ceiling float64
+	like            int
 }
 
-// judge returns the chance that a path with some standing has moved, whichever leg it is on.
-func (m *Model) judge(s standing) float64 {
+// Estimate judges a row's paths to a class. Each record refines the one before, as far as it has the samples to.
+func (m *Model) Estimate(r Row, c atlas.Class, memo *Memo) Estimate {
+	s := m.standingOf(r, m.recall(memo, r, c))
+	k := s.key()
+	v, known := m.judged[k]
+	if !known {
+		v = m.judge(s)
+		m.judged[k] = v
+	}
+	own := m.legs[r.leg].records.of(k)
+	return Estimate{Chance: min(own.Rate(v.chance, 8), v.ceiling), Like: v.like, OnLeg: own.Total(), Unsampled: s.Nearness == SameProvider}
+}
+
+func (m *Model) judge(s standing) verdict {
 	w, doubt := s.Witness, m.mistrust(s.Nearness)
-	like := m.byWitness[w.Nearness][w.lean]
-	p := like.Rate(typical[w.lean].Rate(m.Rate(), doubt/(1-doubt)), 8)
+	ranked, byLeg, bySource := m.records.like(s)
+	p := m.byWitness[w.Nearness][w.lean].Rate(typical[w.lean].Rate(m.Rate(), doubt/(1-doubt)), 8)
 	if w.rank != 0 {
-		p = m.ranked(w, w.rank).Rate(m.ranked(w, max(w.rank-1, 1)).Plus(m.ranked(w, w.rank+1)).Rate(p, 4), 8)
+		p = ranked.Rate(m.records.ranked(w, max(w.rank-1, 1)).Plus(m.records.ranked(w, w.rank+1)).Rate(p, 4), 8)
 	}
 	onLeg := p
 	if w.Nearness < SameLegAndOrigin {
 		onLeg = typical[s.leg].Rate(p, 2)
 	}
-	onLeg = m.byLeg[standing{Witness: w, leg: s.leg}.key()].Rate(onLeg, 4)
-	fromSource := m.bySource[standing{Witness: w, source: s.source}.key()].Rate(p, 6)
-	both := odds(onLeg) * odds(fromSource) / odds(p)
-	return m.byStanding[s.key()].Rate(both/(1+both), 8)
-}
-
-// ranked returns the record of such a witness at some rank.
-func (m *Model) ranked(w Witness, r rank) Count {
-	w.rank = r
-	return m.byRank[standing{Witness: w}.key()]
+	both := odds(byLeg.Rate(onLeg, 4)) * odds(bySource.Rate(p, 6)) / odds(p)
+	own := m.records.of(s.key())
+	v := verdict{chance: own.Rate(both/(1+both), 8), ceiling: 1, like: ranked.Total() + m.fresh.Total()/4}
+	// Where many have stayed, a few moves in a row are luck, and each record would take them for news again.
+	if w.Nearness == SameProvider && m.Rate() < 0.9 && own.Total() < 8 {
+		v.ceiling = 0.9
+	}
+	return v
 }
 
 func odds(p float64) float64 { return p / (1 - p) }
 
-// Summary returns a model with this one's rates, and none of its samples.
+// Summary returns a model with this one's rates and rows, and none of its samples. It takes this one's place.
 func (m *Model) Summary(word *Word) *Model {
 	s := New(word, m.fresh)
-	s.surprises, s.expected = m.surprises, m.expected
+	s.surprises, s.expected, s.legs, s.sources = m.surprises, m.expected, m.legs, m.sources
+	s.forgetCounts()
 	return s
 }

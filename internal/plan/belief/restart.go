@@ -14,10 +14,42 @@ import (
 
 // entry is a sample with the witness that it had.
 type entry struct {
-	Sample
-	witness Witness
-	count   Count
+	origin      atlas.Origin
+	at          route.Time
+	row         Row
+	alike, dest routeset.Dest
+	witness     Witness
+	flags       flags
 }
+
+type flags uint8
+
+const (
+	hasMoved flags = 1 << iota
+	fair
+	// witnessed says that its witness had some samples, witnessMoved that most of them had moved, and witnessSlight that they were two at most.
+	witnessed
+	witnessMoved
+	witnessSlight
+)
+
+func (f flags) when(holds bool) flags {
+	if holds {
+		return f
+	}
+	return 0
+}
+
+func flagsOf(witness Count) flags {
+	return witnessed.when(witness.Total() > 0) | witnessMoved.when(witness.Moved > witness.Stayed) | witnessSlight.when(witness.Total() <= 2)
+}
+
+func entryOf(s Sample) entry {
+	return entry{origin: s.Class.Origin, at: s.At, row: s.Row, alike: s.Class.Alike, dest: s.Dest, flags: hasMoved.when(s.Moved) | fair.when(s.Fair)}
+}
+
+func (e *entry) is(f flags) bool    { return e.flags&f != 0 }
+func (e *entry) class() atlas.Class { return atlas.Class{Origin: e.origin, Alike: e.alike} }
 
 // stay is one that the word has had.
 type stay struct {
@@ -30,15 +62,15 @@ type stay struct {
 func (m *Model) Converged(found route.Time) route.Time {
 	const margin = 3 * time.Second
 	type path struct {
-		*Row
+		Row
 		routeset.Dest
 	}
 	stayed, refuted := map[path]route.Time{}, route.Time(0)
 	for _, e := range m.log {
-		if p := (path{e.Row, e.Dest}); e.Moved {
+		if p := (path{e.row, e.dest}); e.is(hasMoved) {
 			refuted = max(refuted, stayed[p])
 		} else {
-			stayed[p] = e.At
+			stayed[p] = e.at
 		}
 	}
 	if refuted == 0 {
@@ -51,16 +83,18 @@ func (m *Model) Converged(found route.Time) route.Time {
 func (m *Model) Restart(until route.Time) {
 	m.first = Count{}
 	m.reset()
-	m.log = slices.DeleteFunc(m.log, func(e entry) bool { return e.At <= until && !e.Moved })
+	m.log = slices.DeleteFunc(m.log, func(e entry) bool { return e.at <= until && !e.is(hasMoved) })
 	for i, e := range m.log {
-		if e.At > until {
+		if e.at > until {
 			m.count(e)
 			continue
 		}
 		// An early move speaks for its own cells. Of its leg and its source it shows only that some paths move.
-		e.Row.leg.Moved, e.Row.source.Moved = max(e.Row.leg.Moved, 1), max(e.Row.source.Moved, 1)
-		m.mark(e.Sample)
-		m.log[i].Fair = false
+		for _, l := range [...]*leaning{&m.legs[e.row.leg].leaning, &m.sources[e.row.source].leaning} {
+			l.set(Count{max(l.Moved, 1), l.Stayed})
+		}
+		m.cells.add(e.row, e.class(), true)
+		m.log[i].flags &^= fair
 	}
 	m.word.forgetStays(until)
 }
@@ -71,22 +105,15 @@ func (m *Model) Reclass(word *Word, classOf func(routeset.Dest) atlas.Class) {
 	m.word, m.log = word, nil
 	m.reset()
 	for _, e := range log {
-		e.Class = classOf(e.Dest)
-		m.Add(e.Sample)
+		m.Add(Sample{Row: e.row, Class: classOf(e.dest), Dest: e.dest, At: e.at, Moved: e.is(hasMoved), Fair: e.is(fair)})
 	}
 }
 
-// reset empties the counts in place, since rows point at them.
 func (m *Model) reset() {
-	m.version, m.epoch = m.version+1, m.epoch+1
-	m.record = newRecord(m.first)
-	for _, l := range m.legs {
-		*l = leg{}
-	}
-	for _, s := range m.sources {
-		*s = Count{}
-	}
-	clear(m.cells)
+	m.epoch++
+	m.history, m.cells = history{fresh: m.first}, cells{}
+	m.forgetCounts()
+	clear(m.judged)
 }
 
 // forgetStays forgets those up to a time, at whichever site they were.
@@ -94,8 +121,8 @@ func (w *Word) forgetStays(until route.Time) {
 	had := len(w.stays)
 	w.stays = slices.DeleteFunc(w.stays, func(s stay) bool {
 		if s.at <= until {
-			dropStay(w.origins, s.class.Origin)
-			dropStay(w.alike, s.class.Alike)
+			w.origins[s.class.Origin] = w.origins[s.class.Origin].Plus(Count{Stayed: -1})
+			w.classes[w.number(s.class)].Stayed--
 		}
 		return s.at <= until
 	})
@@ -104,10 +131,4 @@ func (w *Word) forgetStays(until route.Time) {
 		w.news.noteAll()
 		w.edition++
 	}
-}
-
-func dropStay[K comparable](counts map[K]Count, key K) {
-	c := counts[key]
-	c.Stayed--
-	counts[key] = c
 }

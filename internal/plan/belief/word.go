@@ -11,19 +11,25 @@ import (
 type Word struct {
 	upstreams func(atlas.Class) []alike.Upstream
 	origins   map[atlas.Origin]Count
-	// alike and ranked know a class by its first destination.
-	alike map[routeset.Dest]Count
-	stays []stay
-	cones cones
-	// ranked saves adding up a class's weights for each of its groups. A rank holds for one edition.
-	ranked   map[routeset.Dest]*ranking
+	// numbers knows a class by its first destination.
+	numbers map[routeset.Dest]classNumber
+	classes []class
+	stays   []stay
+	cones   cones
+	// traits has those of all the classes that have been ranked. A rank holds for one edition.
+	traits   []int32
 	edition  int32
 	outdated bool
 	news     news
 }
 
-type ranking struct {
-	traits  []int32
+// classNumber is an index of a word's classes. Zero is that of all which it has not met.
+type classNumber uint32
+
+type class struct {
+	Count
+	traits span
+	// rank saves adding up its weights for each of its groups.
 	edition int32
 	rank    rank
 }
@@ -31,10 +37,21 @@ type ranking struct {
 // NewWord returns a Word with no samples.
 func NewWord(upstreams func(atlas.Class) []alike.Upstream) *Word {
 	return &Word{
-		upstreams: upstreams, origins: map[atlas.Origin]Count{}, alike: map[routeset.Dest]Count{},
-		cones: newCones(), ranked: map[routeset.Dest]*ranking{}, edition: 1,
+		upstreams: upstreams, origins: map[atlas.Origin]Count{}, numbers: map[routeset.Dest]classNumber{}, classes: make([]class, 1),
+		cones: newCones(), edition: 1,
 	}
 }
+
+func (w *Word) number(c atlas.Class) classNumber {
+	n := w.numbers[c.Alike]
+	if n == 0 {
+		n = classNumber(len(w.classes))
+		w.numbers[c.Alike], w.classes = n, append(w.classes, class{})
+	}
+	return n
+}
+
+func (w *Word) alike(c atlas.Class) Count { return w.classes[w.numbers[c.Alike]].Count }
 
 func (w *Word) add(s Sample) {
 	c, moved := s.Class, s.Moved
@@ -42,12 +59,15 @@ func (w *Word) add(s Sample) {
 		w.stays = append(w.stays, stay{c, s.At})
 	}
 	// A class has one say in the cones, and another if it moves after all.
-	if was := w.alike[c.Alike]; was.Total() == 0 || moved && was.Moved == 0 {
-		w.cones.learn(w.ranking(c).traits, moved)
+	n := w.number(c)
+	if was := w.classes[n].Count; was.Total() == 0 || moved && was.Moved == 0 {
+		w.cones.learn(w.traitsOf(w.ranking(c)), moved)
 		w.outdated = true
 	}
-	bump(w.origins, c.Origin, moved)
-	bump(w.alike, c.Alike, moved)
+	w.classes[n].Add(moved)
+	origin := w.origins[c.Origin]
+	origin.Add(moved)
+	w.origins[c.Origin] = origin
 }
 
 // Refresh brings what is said of the cones up to date with the samples.
@@ -58,25 +78,27 @@ func (w *Word) Refresh() {
 	w.outdated = false
 }
 
-func (w *Word) ranking(c atlas.Class) *ranking {
-	r := w.ranked[c.Alike]
-	if r == nil {
-		r = &ranking{traits: w.cones.traits(w.upstreams(c))}
-		w.ranked[c.Alike] = r
+// ranking returns the number of a class, and sees to it that this has its traits.
+func (w *Word) ranking(c atlas.Class) classNumber {
+	n := w.number(c)
+	if t := &w.classes[n].traits; t.len == 0 {
+		t.start = uint32(len(w.traits))
+		w.traits = w.cones.appendTraits(w.traits, w.upstreams(c))
+		t.len = uint32(len(w.traits)) - t.start
 	}
-	return r
+	return n
+}
+
+func (w *Word) traitsOf(n classNumber) []int32 {
+	t := w.classes[n].traits
+	return w.traits[t.start:][:t.len]
 }
 
 // rank returns what the ASes above a class say of it.
-func (w *Word) rank(r *ranking) rank {
-	if r.edition != w.edition {
-		r.edition, r.rank = w.edition, w.cones.rank(r.traits)
+func (w *Word) rank(n classNumber) rank {
+	c := &w.classes[n]
+	if c.edition != w.edition {
+		c.edition, c.rank = w.edition, w.cones.rank(w.traitsOf(n))
 	}
-	return r.rank
-}
-
-func bump[K comparable](counts map[K]Count, key K, moved bool) {
-	c := counts[key]
-	c.Add(moved)
-	counts[key] = c
+	return c.rank
 }

@@ -28,7 +28,7 @@ func (p *Sampler) Refer(now route.Time, o scene.Path, r route.Route) bool {
 			}
 			if i, ok := t.find(o.Dest); ok && t.marks[i] == unasked && t.chance(i) >= doubtAt/4 {
 				t.referred = append(t.referred, i)
-				t.Rouse()
+				t.stir()
 				return true
 			}
 		}

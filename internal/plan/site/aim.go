@@ -28,10 +28,9 @@ func (t *Part) aimByRoute(now route.Time, i int32) (x *question, aimed bool) {
 	if t.q.Dark || l == nil || t.marks[i] != unasked || t.Foreign(d) {
 		return nil, false
 	}
-	x = &question{Part: t, member: i, aim: toVerify, was: t.before(i), predicted: true}
-	x.hop, x.own = slices.Index(x.was.Hops, t.q.Cell.Hop)+1, scene.Telling(t.q.Cell, x.was)
-	var buf [route.MaxHops]route.Addr
-	guess, ok := l.Detours.Sketch(buf[:0], t.v.Name, x.was)
+	x = t.draft(i, toVerify)
+	x.predicted, x.own = true, scene.Telling(t.q.Cell, x.was)
+	guess, ok := l.Detours.Sketch(t.e.p.scratch.guess[:0], t.v.Name, x.was)
 	if t.e.p.Worked(20); !ok || x.own == 0 || guess.Stop.Broken() {
 		return nil, false
 	}
@@ -43,7 +42,7 @@ func (t *Part) aimByRoute(now route.Time, i int32) (x *question, aimed bool) {
 		}
 		if was, is := x.was.At(ttl), guess.Expect(ttl); was.Answers() && is.Answers() && was != is && !t.v.Forks().Varies(x.was, ttl) {
 			if aimed = true; x.book(now, ttl, is) {
-				return x, true
+				return x.keep(), true
 			}
 		}
 	}
@@ -58,7 +57,7 @@ func (x *question) book(now route.Time, ttl int, hop route.Addr) bool {
 		return false
 	}
 	forecast := &x.e.aims[min(max(ttl-x.hop-nearest, 0), offsets-1)]
-	x.booking = spend.Booking{Hits: []pace.Hit{p.spend.Hit(hop, 1), p.spend.Hit(x.was.At(ttl), 0)}, Forecast: forecast}
+	x.booking = spend.Booking{Hits: append(p.scratch.hits[:0], p.spend.Hit(hop, 1), p.spend.Hit(x.was.At(ttl), 0)), Forecast: forecast}
 	// Near the site all silence may be one router's. Further on it is that of many.
 	if slices.Index(x.was.Hops, hop) < x.hop+fansOut {
 		x.booking.Silence = x.e.silence()

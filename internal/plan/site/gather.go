@@ -76,7 +76,7 @@ type gathering struct {
 
 // way is a row, with the TTL at which its paths cross the hop.
 type way struct {
-	row *belief.Row
+	row belief.Row
 	ttl uint8
 }
 
@@ -158,7 +158,7 @@ func (q *Inquiry) gather(now route.Time, v *scene.Vantage) {
 	p.links.Reconsider(q.Site, v)
 	var early []*scene.Change
 	for c := range p.links.Loose(v) {
-		if c.Old.Crosses(q.Cell.Hop) && q.Cell.Wide() {
+		if q.Cell.Wide() && c.Old.Crosses(q.Cell.Hop) {
 			crossing.Add(uint32(c.Dest))
 		}
 		if !c.Taken && len(c.Zones) > 0 && (!c.Stale || q.Empty()) && q.Concerns(c) && !c.Balanced() {
@@ -222,43 +222,58 @@ func (g *gathering) part(a *Holding) *Part {
 	q, p, n := g.q, a.e.p, len(g.members)
 	slices.Sort(g.members)
 	t := q.newPart(a)
-	t.Dests, t.marks, t.groupOf, t.next = make([]routeset.Dest, n), make([]mark, n), make([]int32, n), make([]int32, n)
+	t.Dests, t.marks, t.groupOf = make([]routeset.Dest, n), make([]mark, n), make([]int32, n)
 	t.guests, t.stride, t.cursor = g.guests, watch.Stride(n), p.rng.IntN(n)
 	t.coarse = !p.Atlas.Pooled()
-	type key struct {
-		way
-		alike routeset.Dest
-	}
-	// An origin's destinations mostly lie together, so the index need only hold the present one's groups.
-	index := map[key]int32{}
-	for i, m := range g.members {
-		d, w := routeset.Dest(m>>32), g.ways[uint32(m)]
-		class := p.Atlas.Class(d)
-		if i > 0 && len(index) > 0 && class.Origin != t.group(int32(i-1)).class.Origin {
-			if clear(index); len(t.groups) > 0 && i%1024 == 0 {
-				index = map[key]int32{}
-			}
-		}
-		at, ok := index[key{w, class.Alike}]
-		if !ok {
-			at, index[key{w, class.Alike}] = int32(len(t.groups)), int32(len(t.groups))
-			t.groups = append(t.groups, group{row: w.row, class: class, ttl: w.ttl, first: -1, judgement: judgement{chance: float32(q.model.Rate())}})
-		}
-		grp := &t.groups[at]
-		t.Dests[i], t.groupOf[i], t.next[i], grp.first, grp.open = d, at, grp.first, int32(i), grp.open+1
-		if p.Weights.Of(p.Table.Addr(d)) > 1 {
-			t.heavy = append(t.heavy, int32(i))
-		}
-	}
+	g.divide(t)
 	slices.SortStableFunc(t.heavy, func(i, j int32) int {
 		return cmp.Compare(p.Weights.Of(p.Table.Addr(t.Dests[j])), p.Weights.Of(p.Table.Addr(t.Dests[i])))
 	})
-	for i := 0; i < len(t.groups) && !q.concluded; i++ {
-		q.legPaths[t.groups[i].row.Leg] += int(t.groups[i].open)
+	for i := range t.groups {
+		q.model.CountPaths(t.groups[i].row, t.groups[i].open)
 	}
 	t.inherit()
 	t.inheritDoubts()
 	t.join()
 	q.paths, q.groups = q.paths+n, q.groups+len(t.groups)
 	return t
+}
+
+// divide fills in a part's members and groups. An origin's destinations mostly lie together, so only the present one's groups are looked through.
+func (g *gathering) divide(t *Part) {
+	type key struct {
+		way
+		alike routeset.Dest
+	}
+	const few = 16 // groups are quicker to look through than to index
+	p, chance := t.e.p, float32(g.q.model.Rate())
+	groups, first, index := p.scratch.groups[:0], 0, map[key]int{}
+	for i, m := range g.members {
+		d, w := routeset.Dest(m>>32), g.ways[uint32(m)]
+		class := p.Atlas.Class(d)
+		if i > 0 && class.Origin != groups[first].class.Origin {
+			if first = len(groups); len(index) > 0 {
+				index = map[key]int{}
+			}
+		}
+		at, known := first, false
+		for ; at < min(len(groups), first+few) && !known; at++ {
+			known = groups[at].row == w.row && groups[at].ttl == w.ttl && groups[at].class.Alike == class.Alike
+		}
+		if at--; !known {
+			at, known = index[key{w, class.Alike}]
+		}
+		if !known {
+			if at = len(groups); at >= first+few {
+				index[key{w, class.Alike}] = at
+			}
+			groups = append(groups, group{row: w.row, class: class, ttl: w.ttl, low: int32(i), judgement: judgement{chance: chance}})
+		}
+		grp := &groups[at]
+		t.Dests[i], t.groupOf[i], grp.high, grp.top, grp.open = d, int32(at), int32(i), int32(i), grp.open+1
+		if p.Weights.Of(p.Table.Addr(d)) > 1 {
+			t.heavy = append(t.heavy, int32(i))
+		}
+	}
+	t.groups, p.scratch.groups = slices.Clone(groups), groups
 }

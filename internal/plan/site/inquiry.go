@@ -22,9 +22,8 @@ type Inquiry struct {
 	swaps map[swap]*swapTest
 	// parts are by the vantage point's index, as far as they have been gathered. One without paths is nil.
 	parts []*Part
-	// paths and groups count the parts' members and groups. legPaths counts the members on each leg.
+	// paths and groups count the parts' members and groups.
 	paths, groups int
-	legPaths      map[belief.Leg]int
 
 	// books holds, while it is gathered, the detours of other events as they were at its onset.
 	books map[event.ID]*detour.Excerpt
@@ -63,7 +62,7 @@ type Inquiry struct {
 func (e *Set) newInquiry(s *scene.Site) *Inquiry {
 	q := &Inquiry{
 		Site: s, e: e, stale: true, listed: e.Ledger().HasSite(s.Cell.Hop, s.Cell.Past),
-		swaps: map[swap]*swapTest{}, legPaths: map[belief.Leg]int{}, books: map[event.ID]*detour.Excerpt{},
+		swaps: map[swap]*swapTest{}, books: map[event.ID]*detour.Excerpt{},
 		tells: tells{joined: map[route.Addr]int{}, byLeg: map[belief.Leg][]*pattern{}},
 	}
 	first := s.First
@@ -166,7 +165,7 @@ func (q *Inquiry) Hear(d routeset.Dest, s pool.Sample) {
 func (q *Inquiry) Reaches(v *scene.Vantage) bool { return q.part(v) != nil }
 
 // count takes in a sample, from this shard or another.
-func (q *Inquiry) count(row *belief.Row, d routeset.Dest, at route.Time, moved, fair bool) {
+func (q *Inquiry) count(row belief.Row, d routeset.Dest, at route.Time, moved, fair bool) {
 	if q.concluded {
 		return
 	}

@@ -18,7 +18,7 @@ const auditsPerSecond = 400
 // SampleLanes adds the samples, the checks that verify, and the traces for lessons.
 func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	for _, t := range a.parts {
-		if len(t.picks)+len(t.referred) > 0 {
+		if !t.resting && len(t.picks)+len(t.referred) > 0 {
 			u := pace.Idle
 			if len(t.picks) > 0 && t.presses() {
 				a.v.Press(now, t.isBacklog(now), float64(t.picks[0].worth)*t.yield.perProbe())
@@ -29,6 +29,11 @@ func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	}
 	a.testSwaps(now)
 	for _, t := range a.parts {
+		if t.resting {
+			continue
+		}
+		learning := len(t.unclear) > 0 || len(t.q.tells.all) < enoughLessons && now.Sub(t.q.Seen) < term.Converging && t.q.Cell.Wide()
+		t.resting = !learning && t.idle >= len(t.Dests) && len(t.picks)+len(t.referred) == 0
 		if t.idle < len(t.Dests) && t.q.assessed != 0 && !t.e.p.Behind(now) {
 			weight := float64(spend.VerifyWeight)
 			if t.q.model.Hashed() {
@@ -46,7 +51,7 @@ func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 			}
 			lanes = append(lanes, spend.Lane{Weight: weight, Next: next})
 		}
-		if len(t.unclear) > 0 || len(t.q.tells.all) < enoughLessons && now.Sub(t.q.Seen) < term.Converging && t.q.Cell.Wide() {
+		if learning {
 			next := a.v.ForLessons(now, func() (spend.Task, bool) { return t.nextLesson(now) })
 			lane := spend.Lane{Weight: spend.SuspectWeight * spend.PerTrace, Next: next}
 			if len(t.q.tells.all) >= fewLessons {
@@ -136,8 +141,8 @@ func (t *Part) verify(now route.Time, i int32) (spend.Task, bool) {
 // trace remaps a member around the site's hop.
 func (t *Part) trace(now route.Time, i int32, u pace.Urgency, purpose probe.Purpose) (spend.Task, bool) {
 	q, p, ttl := t.q, t.e.p, int(t.group(i).ttl)
-	r, _ := t.v.Routes.Route(t.Dests[i], nil)
-	var hops []route.Addr
+	r, _ := t.v.Routes.Route(t.Dests[i], p.scratch.was[:0])
+	hops := p.scratch.guess[:0]
 	for k := -nearest - 2; k < offsets && k < -nearest+4; k++ {
 		if at := ttl + nearest + k; k < -nearest || q.Cell.Past && at == ttl {
 			hops = append(hops, r.At(at))
@@ -150,7 +155,7 @@ func (t *Part) trace(now route.Time, i int32, u pace.Urgency, purpose probe.Purp
 	if u < pace.Urgent && !p.spend.Fits(now, u, booking) || !p.spend.Book(now, u, q.rate()/2, hops...) {
 		return spend.Task{}, false
 	}
-	guessed := t.group(i).row.Source == predicted
+	guessed := q.model.Source(t.group(i).row) == predicted
 	if r.At(ttl) != q.Cell.Hop || t.Foreign(t.Dests[i]) {
 		ttl = 0
 	}

@@ -65,9 +65,7 @@ func (g *gathering) enlarge(a *Holding, old *Part) *Part {
 	}
 	for i, d := range old.Dests {
 		g.members = append(g.members, uint64(d)<<32|uint64(first+int(old.groupOf[i])))
-		if !q.concluded {
-			q.legPaths[old.group(int32(i)).row.Leg]--
-		}
+		q.model.CountPaths(old.group(int32(i)).row, -1)
 	}
 	q.paths, q.groups = q.paths-len(old.Dests), q.groups-len(old.groups)
 	old.drop()

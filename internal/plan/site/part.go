@@ -16,6 +16,11 @@ import (
 
 // Part is one vantage point's paths at one site. They are its members, numbered in the order of their destinations.
 type Part struct {
+	// resting says that it has nothing to probe until it is stirred. An event can have hundreds of parts at a vantage point,
+	// so that and its least and greatest destination come first, where one read of memory finds them.
+	resting  bool
+	from, to routeset.Dest
+
 	*Holding
 	report.Estimate
 	q *Inquiry
@@ -27,9 +32,7 @@ type Part struct {
 
 	marks   []mark
 	groupOf []int32
-	// next links the members of a group, and ends with -1.
-	next   []int32
-	groups []group
+	groups  []group
 
 	// coarse says that its groups are by the shard's own classes.
 	coarse bool
@@ -55,11 +58,13 @@ type Part struct {
 
 // group is the members that nothing tells apart: they share a row and a class.
 type group struct {
-	row   *belief.Row
+	row   belief.Row
 	class atlas.Class
 	memo  belief.Memo
-	// first is the head of its list. open counts the members that no probe has settled, and seen those that one showed to have moved.
-	first, open, seen int32
+	// Its members lie from low to top, among the others of their origin. Those above high are not sampled again.
+	low, high, top int32
+	// open counts the members that no probe has settled, and seen those that one showed to have moved.
+	open, seen int32
 	// ttl is that of the site's hop.
 	ttl uint8
 	judgement
@@ -104,11 +109,25 @@ func (m mark) open() bool  { return m < stayed }
 func (m mark) moved() bool { return m > stayed }
 
 func (t *Part) find(d routeset.Dest) (int32, bool) {
+	if d < t.from || d > t.to {
+		return 0, false
+	}
 	i, ok := slices.BinarySearch(t.Dests, d)
 	return int32(i), ok
 }
 
 func (t *Part) group(i int32) *group { return &t.groups[t.groupOf[i]] }
+
+// below returns the member of a group that comes before one, or -1.
+func (t *Part) below(g *group, i int32) int32 {
+	at := t.groupOf[i]
+	for i--; i >= g.low; i-- {
+		if t.groupOf[i] == at {
+			return i
+		}
+	}
+	return -1
+}
 
 func (t *Part) chance(i int32) float64 {
 	if t.marks[i] == stayed {
@@ -134,18 +153,24 @@ func (t *Part) set(i int32, m mark) {
 		}
 	}
 	t.marks[i] = m
-	reported, unsure := m.moved() || m.open() && g.standing == inferredMoved, m.open() && g.standing == inDoubt
-	changed := toggle(&t.Moved, d, reported)
-	changed = toggle(&t.Unsure, d, unsure) || changed
-	if unsure {
+	changed := t.state(i)
+	if m.open() && g.standing == inDoubt {
 		t.NoteDoubt(t.Dests[i])
 	}
-	changed = toggle(&t.Mute, d, unsure && m == silent) || changed
 	changed = toggle(&t.Silenced, d, m == silent) && len(t.v.Formers(t.Dests[i])) > 0 || changed
 	// A proof goes to the ledger by itself.
 	if changed && m < checked {
 		t.Amend()
 	}
+}
+
+// state puts a member in the bitmaps that its mark and its group call for, and reports whether any has changed.
+func (t *Part) state(i int32) bool {
+	m, standing, d := t.marks[i], t.group(i).standing, uint32(t.Dests[i])
+	unsure := m.open() && standing == inDoubt
+	changed := toggle(&t.Moved, d, m.moved() || m.open() && standing == inferredMoved)
+	changed = toggle(&t.Unsure, d, unsure) || changed
+	return toggle(&t.Mute, d, unsure && m == silent) || changed
 }
 
 func toggle(set *roaring.Bitmap, d uint32, in bool) bool {
@@ -182,7 +207,7 @@ func (t *Part) record(now route.Time, i int32, at route.Time, m mark, fair bool)
 		p := t.e.p
 		q.count(g.row, t.Dests[i], at, m.moved(), fair)
 		p.Outbox.Bulletin.Samples = append(p.Outbox.Bulletin.Samples, pool.Sample{
-			Site: q.ID, Source: g.row.Source, Leg: g.row.Leg, Dest: p.Table.Addr(t.Dests[i]), At: at, Moved: m.moved(), Fair: fair,
+			Site: q.ID, Source: q.model.Source(g.row), Leg: q.model.Leg(g.row), Dest: p.Table.Addr(t.Dests[i]), At: at, Moved: m.moved(), Fair: fair,
 		})
 	}
 }
@@ -191,10 +216,10 @@ func (t *Part) record(now route.Time, i int32, at route.Time, m mark, fair bool)
 func (t *Part) fellows(i int32) iter.Seq2[*Part, int32] {
 	return func(yield func(*Part, int32) bool) {
 		for _, o := range t.parts {
-			if o == t || o.q.Dark != t.q.Dark || o.q.assessed == 0 {
+			if d := t.Dests[i]; o == t || d < o.from || d > o.to || o.q.Dark != t.q.Dark || o.q.assessed == 0 {
 				continue
 			}
-			if j, ok := o.find(t.Dests[i]); ok && o.marks[j].open() && o.group(j).row.Source > sprayed && !yield(o, j) {
+			if j, ok := o.find(t.Dests[i]); ok && o.marks[j].open() && o.q.model.Source(o.group(j).row) > sprayed && !yield(o, j) {
 				return
 			}
 		}
@@ -222,41 +247,77 @@ func (t *Part) share(now route.Time, i int32, at route.Time, m mark, drawnBy *Pa
 	}
 }
 
+// stir has the part looked at with the next orders.
+func (t *Part) stir() {
+	t.resting = false
+	t.Rouse()
+}
+
+// revisit has all its members gone through again.
+func (t *Part) revisit() { t.idle, t.resting = 0, false }
+
 func (t *Part) forgetStays() {
 	for i, m := range t.marks {
 		if m == stayed || m == silent {
 			t.set(int32(i), unasked)
 		}
 	}
-	t.idle = 0
+	t.revisit()
 	t.Rouse()
 }
 
 // restate fills the bitmaps again after groups have changed their standing.
 func (t *Part) restate() {
-	var moved, unsure, mute []uint32
+	s := &t.e.p.scratch
+	s.moved, s.unsure, s.mute = s.moved[:0], s.unsure[:0], s.mute[:0]
 	for i, m := range t.marks {
-		switch d, s := uint32(t.Dests[i]), t.group(int32(i)).standing; {
-		case m.moved() || m.open() && s == inferredMoved:
-			moved = append(moved, d)
-		case m.open() && s == inDoubt:
-			if unsure = append(unsure, d); m == silent {
-				mute = append(mute, d)
+		switch d, standing := t.Dests[i], t.group(int32(i)).standing; {
+		case m.moved() || m.open() && standing == inferredMoved:
+			s.moved = append(s.moved, d)
+		case m.open() && standing == inDoubt:
+			if s.unsure = append(s.unsure, d); m == silent {
+				s.mute = append(s.mute, d)
 			}
 		}
 	}
-	t.Moved, t.Unsure, t.Mute, t.doubts = *roaring.BitmapOf(moved...), *roaring.BitmapOf(unsure...), *roaring.BitmapOf(mute...), len(unsure)
-	t.idle = 0
+	t.Moved, t.Unsure, t.Mute = *routeset.Bitmap(s.moved), *routeset.Bitmap(s.unsure), *routeset.Bitmap(s.mute)
+	t.restated()
+}
+
+// restateGroups is restate for when only some have.
+func (t *Part) restateGroups(changed []*group) {
+	reach := 0
+	for _, g := range changed {
+		reach += 32*int(g.open) + int(g.top-g.low)/4
+	}
+	if reach > len(t.marks) {
+		t.restate()
+		return
+	}
+	for _, g := range changed {
+		for i := g.top; i >= 0; i = t.below(g, i) {
+			t.state(i)
+		}
+	}
+	t.restated()
+}
+
+func (t *Part) restated() {
+	t.doubts = int(t.Unsure.GetCardinality())
+	t.revisit()
 	t.Restated(&t.Estimate)
 	t.e.p.Worked(uint64(len(t.marks) / 4))
 }
 
 // before returns the route that a member had when the site was found. If that was only predicted, it has just the site's hop.
-func (t *Part) before(i int32) route.Route {
+func (t *Part) before(i int32) route.Route { return t.beforeIn(i, nil) }
+
+// beforeIn is before, and may build the route in buf.
+func (t *Part) beforeIn(i int32, buf []route.Addr) route.Route {
 	d, ttl, cell := t.Dests[i], int(t.group(i).ttl), t.q.Cell
 	fits := func(r route.Route) bool { return r.At(ttl) == cell.Hop && cell.Holds(r) }
 	// The detour of a traced path may fit as well, as when a tunnel grows.
-	if r, _ := t.v.Routes.Route(d, nil); fits(r) && (!cell.Past || !t.IsTraced(d)) {
+	if r, _ := t.v.Routes.Route(d, buf); fits(r) && (!cell.Past || !t.IsTraced(d)) {
 		return r
 	}
 	for _, was := range t.v.Formers(d) {
@@ -270,8 +331,10 @@ func (t *Part) before(i int32) route.Route {
 			return r
 		}
 	}
-	if pos, planted := t.v.Routes.Tree().Pos(d); planted && fits(t.v.Routes.Tree().Route(pos, nil)) {
-		return t.v.Routes.Tree().Route(pos, nil)
+	if pos, planted := t.v.Routes.Tree().Pos(d); planted {
+		if r := t.v.Routes.Tree().Route(pos, buf); fits(r) {
+			return r
+		}
 	}
 	hops := make([]route.Addr, ttl)
 	hops[ttl-1] = cell.Hop
@@ -294,6 +357,7 @@ func (q *Inquiry) newPart(a *Holding) *Part {
 
 // join makes a part its account's.
 func (t *Part) join() {
+	t.from, t.to = t.Dests[0], t.Dests[len(t.Dests)-1]
 	t.parts = append(t.parts, t)
 	t.AddEstimate(&t.Estimate)
 }

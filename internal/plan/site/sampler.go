@@ -8,11 +8,13 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/evidence"
+	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/report"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
 // Links are what the sites need of the parts that find changes.
@@ -37,6 +39,19 @@ type Sampler struct {
 
 	sets      map[*scene.Footprint]*Set
 	inquiries map[cause.SiteID]*Inquiry
+	scratch   scratch
+}
+
+// scratch is room for what one call works out, and copies if it keeps it.
+type scratch struct {
+	// Most questions are refused.
+	question   question
+	was, guess [route.MaxHops + 1]route.Addr
+	hits       [3]pace.Hit
+
+	groups                []group
+	shortlist, candidates []candidate
+	moved, unsure, mute   []routeset.Dest
 }
 
 // New returns one with no site.
@@ -70,7 +85,7 @@ func (p *Sampler) InquiriesAt(hop route.Addr) iter.Seq[*Inquiry] {
 func (p *Sampler) Revisit(v *scene.Vantage) {
 	for _, a := range p.books.AccountsAt(v) {
 		for _, t := range p.HoldingFor(a).parts {
-			t.idle = 0
+			t.revisit()
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (e *Set) Conclude(now route.Time) bool {
 	}
 	e.concluded, e.word = true, e.p.newWord()
 	for _, q := range e.inquiries {
-		q.concluded, q.model, q.legPaths = true, q.model.Summary(e.word), nil
+		q.concluded, q.model = true, q.model.Summary(e.word)
 	}
 	e.ForgetMoved()
 	return true
@@ -64,11 +64,11 @@ func (t *Part) without(drop func(i int32) bool) *Part {
 		at, ok := renumbered[t.groupOf[i]]
 		if !ok {
 			g := *t.group(int32(i))
-			g.first, g.open, g.seen = -1, 0, 0
+			g.low, g.open, g.seen = int32(len(lean.Dests)), 0, 0
 			at, renumbered[t.groupOf[i]], lean.groups = int32(len(lean.groups)), int32(len(lean.groups)), append(lean.groups, g)
 		}
 		g := &lean.groups[at]
-		lean.next, g.first = append(lean.next, g.first), int32(len(lean.Dests))
+		g.high, g.top = int32(len(lean.Dests)), int32(len(lean.Dests))
 		lean.Dests, lean.marks, lean.groupOf = append(lean.Dests, t.Dests[i]), append(lean.marks, m), append(lean.groupOf, at)
 		if m.open() {
 			g.open++
