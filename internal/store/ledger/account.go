@@ -50,11 +50,23 @@ func (a *Account) State(d routeset.Dest) State {
 		return None
 	}
 	for s := Pending; s < States; s++ {
-		if a.books.counts[s] > 0 && a.books.paths[s].Contains(uint32(d)) {
+		if a.books.has(s, d) {
 			return s
 		}
 	}
 	return None
+}
+
+// Reports reports whether a path is in a Reported state, for less than State costs.
+func (a *Account) Reports(d routeset.Dest) bool {
+	if a == nil || a.books == nil {
+		return a.State(d).Reported()
+	}
+	return a.books.has(InferredChanged, d) || a.books.has(Changed, d)
+}
+
+func (b *books) has(s State, d routeset.Dest) bool {
+	return b.counts[s] > 0 && b.paths[s].Contains(uint32(d))
 }
 
 func (a *Account) find(d routeset.Dest) (int, bool) {

@@ -52,7 +52,7 @@ func (b *draft) addOverlay(o *overlay, paths *roaring.Bitmap) {
 		return copied[n]
 	}
 	for d := range Dests(paths) {
-		p := o.paths[o.byDest[d]]
+		p := o.paths[o.index(d)]
 		b.paths = append(b.paths, draftPath{d, copyNode(p.leaf), p.ending})
 	}
 }

@@ -11,7 +11,7 @@ import (
 type overlay struct {
 	nodes  []overlayNode
 	paths  []overlayPath
-	byDest map[Dest]uint32
+	byDest Map[uint32]
 	byHop  map[HopID]Node // the head of each hop's sameHop list
 	free   uint32         // the head of the list of unused paths
 	held   Marks          // the keys of byDest
@@ -34,13 +34,18 @@ func (o *overlay) get(d Dest) (draftPath, bool) {
 	if !o.held.Has(d) {
 		return draftPath{}, false
 	}
-	return o.paths[o.byDest[d]].draftPath, true
+	return o.paths[o.index(d)].draftPath, true
+}
+
+func (o *overlay) index(d Dest) uint32 {
+	i, _ := o.byDest.Get(d)
+	return i
 }
 
 // add stores a path that the overlay does not hold.
 func (o *overlay) add(d Dest, hops []HopID, ending Ending) {
 	if o.nodes == nil {
-		*o = overlay{nodes: make([]overlayNode, 1), paths: make([]overlayPath, 1), byDest: map[Dest]uint32{}, byHop: map[HopID]Node{}}
+		*o = overlay{nodes: make([]overlayNode, 1), paths: make([]overlayPath, 1), byHop: map[HopID]Node{}}
 	}
 	n := Node(0)
 	for depth, hop := range hops {
@@ -56,7 +61,8 @@ func (o *overlay) add(d Dest, hops []HopID, ending Ending) {
 	head := o.nodes[n].path
 	o.free = o.paths[i].next
 	o.paths[i] = overlayPath{draftPath: draftPath{d, n, ending}, next: head}
-	o.paths[head].prev, o.nodes[n].path, o.byDest[d] = i, i, i
+	o.paths[head].prev, o.nodes[n].path = i, i
+	o.byDest.Set(d, i)
 	o.held.Set(d, true)
 }
 
@@ -80,9 +86,9 @@ func (o *overlay) remove(d Dest) {
 	if !o.held.Has(d) {
 		return
 	}
-	i := o.byDest[d]
+	i := o.index(d)
 	o.held.Set(d, false)
-	if delete(o.byDest, d); len(o.byDest) == 0 {
+	if o.byDest.Delete(d); o.byDest.Len() == 0 {
 		*o = overlay{}
 		return
 	}
@@ -108,8 +114,8 @@ const unusedKept = 256
 // compact copies the paths into a new overlay. Routes that leave and come back would otherwise add nodes for ever.
 func (o *overlay) compact() {
 	next := overlay{
-		nodes: make([]overlayNode, 1, o.used+o.used/8+1), paths: make([]overlayPath, 1, len(o.byDest)+1),
-		byDest: make(map[Dest]uint32, len(o.byDest)), byHop: map[HopID]Node{},
+		nodes: make([]overlayNode, 1, o.used+o.used/8+1), paths: make([]overlayPath, 1, o.byDest.Len()+1),
+		byHop: map[HopID]Node{},
 	}
 	o.walk(0, make([]HopID, 0, route.MaxHops), func(hops []HopID, p draftPath) { next.add(p.dest, hops, p.ending) })
 	*o = next

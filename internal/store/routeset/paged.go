@@ -1,5 +1,7 @@
 package routeset
 
+import "github.com/RoaringBitmap/roaring/v2"
+
 const pageSize = 256
 
 // paged is an array indexed by Dest. Only the pages in use take memory, because a vantage point
@@ -24,8 +26,6 @@ func (p *paged[T]) get(d Dest) (v T) {
 	}
 	return v
 }
-
-func (p *paged[T]) set(d Dest, v T) { p.open(int(d / pageSize))[d%pageSize] = v }
 
 // open returns a page, which it takes into use if need be.
 func (p *paged[T]) open(i int) *[pageSize]T {
@@ -53,11 +53,25 @@ func (m *Marks) Set(d Dest, in bool) {
 	if m.Has(d) == in {
 		return
 	}
-	m.words.set(d/64, m.words.get(d/64)^1<<(d%64))
+	m.words.open(int(d / 64 / pageSize))[d/64%pageSize] ^= 1 << (d % 64)
 	if in {
 		m.count++
 	} else if m.count--; m.count == 0 {
 		*m = Marks{}
+	}
+}
+
+// AddAll puts some destinations in the set.
+func (m *Marks) AddAll(paths *roaring.Bitmap) {
+	var page *[pageSize]uint64
+	at := -1
+	for d := range Dests(paths) {
+		if i := int(d / 64 / pageSize); i != at {
+			at, page = i, m.words.open(i)
+		}
+		word := &page[d/64%pageSize]
+		m.count += int(^*word >> (d % 64) & 1)
+		*word |= 1 << (d % 64)
 	}
 }
 

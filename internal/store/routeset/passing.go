@@ -78,16 +78,13 @@ func (s *Set) Passing(b *Border) *roaring.Bitmap {
 			}
 		}
 	}
-	paths := t.below(t.outermost(nodes))
-	paths.AndNot(s.overlaid)
-	slices.Sort(others)
-	paths.Or(Bitmap(slices.Compact(others)))
-	return paths
+	return s.gather(nodes, others)
 }
 
-// outermost leaves out the nodes that are below another.
-func (t *Tree) outermost(nodes []Node) (kept []Node) {
+// outermost leaves out, in place, the nodes that are below another.
+func (t *Tree) outermost(nodes []Node) []Node {
 	slices.Sort(nodes)
+	kept := nodes[:0]
 	for _, n := range nodes {
 		if len(kept) == 0 || n >= t.End(kept[len(kept)-1]) {
 			kept = append(kept, n)

@@ -1,7 +1,6 @@
 package routeset
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
@@ -25,7 +24,7 @@ func (s *Set) StartRefreeze(now route.Time) (build func()) {
 	if s.regrowth != nil || s.overlaid.IsEmpty() {
 		return nil
 	}
-	s.regrow(now, overlay{nodes: slices.Clone(s.overlay.nodes), paths: slices.Clone(s.overlay.paths), byDest: maps.Clone(s.overlay.byDest)}, roaring.New())
+	s.regrow(now, overlay{nodes: slices.Clone(s.overlay.nodes), paths: slices.Clone(s.overlay.paths), byDest: s.overlay.byDest.Clone()}, roaring.New())
 	s.saved.stale = true
 	tree := s.regrowth.tree
 	return func() { tree() }
@@ -35,12 +34,14 @@ func (s *Set) regrow(began route.Time, from overlay, changed *roaring.Bitmap) {
 	old, hops := s.tree, s.table.Hops()
 	s.regrowth = &regrowth{began, from, changed, sync.OnceValue(func() *Tree {
 		b, hidden := newDraft(0, 0), roaring.New()
-		for d := range from.byDest {
+		dests := make([]Dest, 0, from.byDest.Len())
+		for d := range from.byDest.All() {
+			dests = append(dests, d)
 			if p, ok := old.Pos(d); ok {
 				hidden.Add(uint32(p))
 			}
 		}
-		b.addOverlay(&from, Bitmap(slices.Collect(maps.Keys(from.byDest))))
+		b.addOverlay(&from, Bitmap(dests))
 		b.addTree(old, hidden)
 		return b.freeze(old.table, hops)
 	})}

@@ -45,6 +45,9 @@ func (s *Set) Hidden() *roaring.Bitmap { return s.hidden }
 // Tracked returns all paths, with or without a route. It is read-only.
 func (s *Set) Tracked() *roaring.Bitmap { return s.tracked }
 
+// Tracks reports whether Tracked has a path. Its times, which are read next as a rule, mostly tell.
+func (s *Set) Tracks(d Dest) bool { return s.stamps.get(d) != stamp{} || s.tracked.Contains(uint32(d)) }
+
 // Unrouted returns the tracked paths that have no route yet. It is read-only.
 func (s *Set) Unrouted() *roaring.Bitmap { return s.unrouted }
 
@@ -130,8 +133,10 @@ func (s *Set) Untrack(dests *roaring.Bitmap) {
 
 // Put makes r the current route to d, traced at a time above zero.
 func (s *Set) Put(d Dest, r route.Route, at route.Time, source Source) {
-	s.tracked.Add(uint32(d))
-	s.unrouted.Remove(uint32(d))
+	if s.stamps.get(d).measured() == 0 {
+		s.tracked.Add(uint32(d))
+		s.unrouted.Remove(uint32(d))
+	}
 	s.Refresh(d, at, source)
 	if s.reroute(d, r); s.regrowth != nil {
 		s.regrowth.changed.Add(uint32(d))
@@ -139,11 +144,14 @@ func (s *Set) Put(d Dest, r route.Route, at route.Time, source Source) {
 }
 
 func (s *Set) reroute(d Dest, r route.Route) {
+	was := s.overlay.held.Has(d)
 	s.overlay.remove(d)
 	var addrs [route.MaxHops + 1]route.Addr
 	if p, ok := s.tree.Pos(d); ok && s.tree.Route(p, addrs[:0]).Equal(r) {
-		s.overlaid.Remove(uint32(d))
-		s.hidden.Remove(uint32(p))
+		if was {
+			s.overlaid.Remove(uint32(d))
+			s.hidden.Remove(uint32(p))
+		}
 		return
 	}
 	hops, ending := Split(r, s.table.Addr(d))
@@ -151,7 +159,11 @@ func (s *Set) reroute(d Dest, r route.Route) {
 	for _, hop := range hops {
 		ids = append(ids, s.table.AddHop(hop))
 	}
-	s.cover(d, ids, ending)
+	if was {
+		s.overlay.add(d, ids, ending)
+	} else {
+		s.cover(d, ids, ending)
+	}
 }
 
 func (s *Set) cover(d Dest, hops []HopID, ending Ending) {
@@ -191,16 +203,39 @@ func (s *Set) restamp(d Dest, st stamp) {
 	s.saved.stale = true
 }
 
-// Through returns the paths whose current route crosses an answering hop. The caller owns the result.
-func (s *Set) Through(hop route.Addr) *roaring.Bitmap {
-	id, _ := s.table.HopID(hop)
-	paths := s.tree.below(s.tree.FindID(id))
-	paths.AndNot(s.overlaid)
-	paths.Or(Bitmap(s.overlay.through(id, nil)))
-	if d, ok := s.endsAt(hop); ok {
-		paths.Add(uint32(d))
+// Through returns the paths whose current route crosses any of some answering hops. The caller owns the result.
+func (s *Set) Through(hops ...route.Addr) *roaring.Bitmap {
+	var nodes []Node
+	var others []Dest
+	for _, hop := range hops {
+		id, _ := s.table.HopID(hop)
+		nodes, others = append(nodes, s.tree.FindID(id)...), s.overlay.through(id, others)
+		if d, ok := s.endsAt(hop); ok {
+			others = append(others, d)
+		}
 	}
-	return paths
+	return s.gather(nodes, others)
+}
+
+// gather returns the paths that cross any of some nodes of the tree and are not in the overlay, with some others. It reorders nodes.
+func (s *Set) gather(nodes []Node, others []Dest) *roaring.Bitmap {
+	nodes = s.tree.outermost(nodes)
+	size := len(others)
+	for _, n := range nodes {
+		size += s.tree.Size(n)
+	}
+	all := startBitmap(size, s.table.Dests())
+	for _, n := range nodes {
+		for p, hi := s.tree.Span(n); p < hi; p++ {
+			if d := s.tree.Dest(p); !s.overlay.held.Has(d) {
+				all.add(d)
+			}
+		}
+	}
+	for _, d := range others {
+		all.add(d)
+	}
+	return all.finish()
 }
 
 // ThroughOverlay returns, in order, those of Through that are in the overlay.
@@ -234,7 +269,7 @@ func (s *Set) endsAt(hop route.Addr) (Dest, bool) {
 	if !ok {
 		return 0, false
 	}
-	r, _ := s.Route(d, nil)
+	r, _ := s.Route(d, make([]route.Addr, 0, route.MaxHops+1))
 	hops, ending := Split(r, hop)
 	return d, ending.AtDest() && !slices.Contains(hops, hop)
 }

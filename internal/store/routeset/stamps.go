@@ -89,12 +89,16 @@ func (s *stamps) openPages(pages []int) {
 // measuredAfter returns, in order, the paths that were traced after t.
 func (s *stamps) measuredAfter(t route.Time) (dests []Dest) {
 	for i := range s.paged.places {
-		page := s.paged.page(i)
-		for j := 0; page != nil && j < pageSize; j++ {
-			if page[j].measured() > t {
-				dests = append(dests, Dest(i*pageSize+j))
+		if page := s.paged.page(i); page != nil {
+			for j := range page {
+				if page[j].measured() > t {
+					dests = append(dests, Dest(i*pageSize+j))
+				}
 			}
 		}
+	}
+	if len(s.loose) == 0 {
+		return dests
 	}
 	for d, st := range s.loose {
 		if st.measured() > t {

@@ -1,8 +1,6 @@
 package routeset
 
 import (
-	"slices"
-
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -69,14 +67,7 @@ func (s *Set) Taking(crossings route.Crossings) (sure, perhaps *roaring.Bitmap, 
 			}
 		}
 	}
-	paths := func(k int) *roaring.Bitmap {
-		all := s.tree.below(s.tree.outermost(nodes[k]))
-		all.AndNot(s.overlaid)
-		slices.Sort(dests[k])
-		all.Or(Bitmap(slices.Compact(dests[k])))
-		return all
-	}
-	sure, perhaps = paths(0), paths(1)
+	sure, perhaps = s.gather(nodes[0], dests[0]), s.gather(nodes[1], dests[1])
 	perhaps.AndNot(sure)
 	return sure, perhaps, min(expected, float64(perhaps.GetCardinality()))
 }

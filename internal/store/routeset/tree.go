@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -79,31 +77,6 @@ func (t *Tree) appendDests(dests []Dest, lo, hi Pos) []Dest {
 		dests = append(dests, t.Dest(p))
 	}
 	return dests
-}
-
-// below returns the paths that cross any of some nodes, whose spans must be disjoint.
-func (t *Tree) below(nodes []Node) *roaring.Bitmap {
-	size := 0
-	for _, n := range nodes {
-		size += t.Size(n)
-	}
-	words := len(t.places) * pageSize / 64
-	if size < 2*words { // a list of them is smaller than a bit for every path
-		dests := make([]Dest, 0, size)
-		for _, n := range nodes {
-			lo, hi := t.Span(n)
-			dests = t.appendDests(dests, lo, hi)
-		}
-		return Bitmap(dests)
-	}
-	dense := make([]uint64, words)
-	for _, n := range nodes {
-		for p, hi := t.Span(n); p < hi; p++ {
-			d := t.Dest(p)
-			dense[d/64] |= 1 << (d % 64)
-		}
-	}
-	return roaring.FromDense(dense, true)
 }
 
 // Pos finds the path to d.

@@ -33,9 +33,10 @@ type chain struct {
 type batch struct {
 	chains [inStep]chain
 	hops   []route.Addr
-	// These two are never read. Writing them keeps the compiler from dropping the reads.
+	// These are never read. Writing them keeps the compiler from dropping the reads.
 	stamps [inStep]stamp
 	marks  [inStep]uint64
+	last   byte
 	buf    [route.MaxHops + 1]route.Addr
 }
 
@@ -49,9 +50,38 @@ func Warm(wants []Want) {
 		some := wants[:min(len(wants), inStep)]
 		for i, w := range some {
 			b.stamps[i] = w.Set.stamps.get(w.Dest)
+			if int(w.Dest) < w.Set.table.Dests() {
+				b.last ^= w.Set.table.Addr(w.Dest)[0]
+			}
 			b.marks[i] = w.Set.saved.restamped.words.get(w.Dest/64) | w.Set.overlay.held.words.get(w.Dest/64)
 		}
 		b.read(some)
+		b.warmOverlaid(some)
+	}
+}
+
+// warmOverlaid follows the paths that read has left, because they are in an overlay.
+func (b *batch) warmOverlaid(wants []Want) {
+	type link struct {
+		set *Set
+		at  uint32
+	}
+	links := make([]link, 0, inStep)
+	for i, w := range wants {
+		if b.chains[i].tree == nil && w.Set.overlay.held.Has(w.Dest) {
+			links = append(links, link{w.Set, w.Set.overlay.index(w.Dest)})
+		}
+	}
+	for i, l := range links {
+		links[i].at = uint32(l.set.overlay.paths[l.at].leaf)
+	}
+	for more := len(links) > 0; more; {
+		more = false
+		for i, l := range links {
+			e := l.set.overlay.nodes[l.at].edge
+			b.last ^= l.set.table.Hop(e.hop)[0]
+			links[i].at, more = uint32(e.parent), more || e.parent != 0
+		}
 	}
 }
 

@@ -181,7 +181,9 @@ func (a *applier) noteStrays(fates []Fate) {
 			continue
 		}
 		vp, d := a.VP(f.Change.VP), f.Change.Dest
-		a.recastUndos(vp, d, vp.course(d), f.Change.At, f.Event)
+		if len(a.closedSince(f.Change.At.Add(-traceSpan))) > 0 || f.Change.At <= a.lastUndone { // or else the course need not be read
+			a.recastUndos(vp, d, vp.course(d), f.Change.At, f.Event)
+		}
 		if l := a.Event(f.Event); l == nil || l.Closed {
 			a.strays[f.Event] = append(a.strays[f.Event], f.Change)
 		} else {

@@ -183,15 +183,15 @@ func (n *notes) encode() []byte {
 	var w blob.Writer
 	w.Bitmap(n.detoured)
 	w.Bitmap(n.outdated)
-	count := len(n.doubts.latest)
-	for _, earlier := range n.doubts.earlier {
+	count := n.doubts.latest.Len()
+	for _, earlier := range n.doubts.earlier.All() {
 		count += len(earlier)
 	}
 	w.Len(count)
 	var lastDest routeset.Dest
 	var lastAt route.Time
 	for d := range routeset.Dests(n.doubts.paths) {
-		for _, x := range n.doubts.of(d, make([]doubt, 0, 4)) {
+		for _, x := range n.doubts.held(d, make([]doubt, 0, 4)) {
 			w.Uint(uint64(d - lastDest))
 			w.Int(int64(x.at - lastAt))
 			w.Uint(uint64(x.hop))
@@ -251,6 +251,7 @@ func (s *State) load(value []byte) error {
 	maps.Copy(s.strays, h.Strays)
 	maps.Copy(s.oldest, h.Oldest)
 	s.varying, s.lost = mapHops(h.Varying), mapHops(h.Lost)
+	s.sieveVarying()
 	for _, w := range h.Undecided {
 		s.undecided.add(w)
 	}

@@ -96,9 +96,9 @@ func (v *VantagePoint) firstLegEnded(d routeset.Dest) route.Time {
 }
 
 func (v *VantagePoint) setCourse(d routeset.Dest, c course) {
-	w := make(blob.Writer, 0, 96)
+	w := v.draft()
 	for i, next := range c[1:] {
-		v.writeRoute(&w, d, c[i].route)
+		v.writeRoute(w, d, c[i].route)
 		w.Int(int64(c[i].at))
 		w.Int(int64(next.began - c[i].at))
 		w.Uint(uint64(next.how))
@@ -108,7 +108,7 @@ func (v *VantagePoint) setCourse(d routeset.Dest, c course) {
 		w.Uint(bitIf(next.undone, 1) | bitIf(next.overlaid, 2) | bitIf(next.afterImport, 4))
 		w.Uint(uint64(next.carried))
 	}
-	v.courses.put(d, w)
+	v.courses.put(d, *w)
 }
 
 func (v *VantagePoint) writeRoute(w *blob.Writer, d routeset.Dest, r route.Route) {
@@ -227,12 +227,14 @@ func (a *applier) tidy() {
 		for _, vp := range a.vps {
 			vp.foldBatches(a.now)
 			vp.homecomings.forget(a.now)
+			vp.markClaims()
 		}
 		a.forgetStrays()
 		a.forgetStirs()
 		for _, hops := range [...]map[SeenHop]route.Time{a.varying, a.lost} {
 			maps.DeleteFunc(hops, func(_ SeenHop, until route.Time) bool { return until <= a.now })
 		}
+		a.sieveVarying()
 		*cur = sweepCursor{Due: a.now.Add(sweepEvery)}
 	}
 }

@@ -40,16 +40,16 @@ func (v *VantagePoint) readCut(in *blob.Reader, d routeset.Dest) *cut {
 }
 
 func (v *VantagePoint) encodeCut(d routeset.Dest, c *cut) blob.Writer {
-	w := make(blob.Writer, 0, 96)
+	w := v.draft()
 	w.Bool(c.paused)
-	v.writeRoute(&w, d, c.Usual.Route)
+	v.writeRoute(w, d, c.Usual.Route)
 	w.Len(c.Usual.Heard)
 	w.Int(int64(c.Usual.At))
-	v.writeRoute(&w, d, c.Last)
+	v.writeRoute(w, d, c.Last)
 	w.Int(int64(c.From))
 	w.Int(int64(c.Traced - c.From))
 	w.Uint(c.Event)
-	return w
+	return *w
 }
 
 // setCut replaces a path's record. nil removes it.

@@ -98,6 +98,7 @@ type Move struct {
 
 func (a *applier) decide(d *Decisions) {
 	var claims []Fate
+	a.warmFates(d.Fates)
 	for _, f := range d.Fates {
 		if w := a.settle(f); w != nil && a.format1 {
 			a.settle1(f, w.Change)

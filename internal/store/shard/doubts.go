@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -25,6 +24,8 @@ type doubt struct {
 	hop    routeset.HopID
 	ttl    uint8
 	manner probe.Manner
+	// several is set on a path's latest, while it is held, if there are earlier ones.
+	several bool
 }
 
 // packManner puts a manner above a TTL, where format 1 has zeros.
@@ -34,45 +35,58 @@ func unpackManner(n uint64) (ttl uint8, m probe.Manner) { return uint8(n), probe
 
 // doubts holds, for each path, the last mismatch at each TTL that nothing has settled. Few paths have more than one.
 type doubts struct {
-	latest map[routeset.Dest]doubt
+	latest routeset.Map[doubt]
 	// earlier is in order of time. Its slices are never modified.
-	earlier map[routeset.Dest][]doubt
+	earlier routeset.Map[[]doubt]
 	paths   *roaring.Bitmap
 	marks   routeset.Marks // the same, for asking about one
 }
 
 func newDoubts() doubts {
-	return doubts{latest: map[routeset.Dest]doubt{}, earlier: map[routeset.Dest][]doubt{}, paths: roaring.New()}
+	return doubts{paths: roaring.New()}
 }
 
 // clone returns a copy that is good only for encoding.
 func (ds *doubts) clone() doubts {
-	return doubts{latest: maps.Clone(ds.latest), earlier: maps.Clone(ds.earlier), paths: ds.paths.Clone()}
+	return doubts{latest: ds.latest.Clone(), earlier: ds.earlier.Clone(), paths: ds.paths.Clone()}
 }
 
 // of appends a path's doubts, oldest first.
 func (ds *doubts) of(d routeset.Dest, buf []doubt) []doubt {
-	if x, ok := ds.latest[d]; ok {
-		return append(append(buf, ds.earlier[d]...), x)
+	if !ds.marks.Has(d) {
+		return buf
 	}
-	return buf
+	return ds.held(d, buf)
+}
+
+// held is of for a path that has some.
+func (ds *doubts) held(d routeset.Dest, buf []doubt) []doubt {
+	x, _ := ds.latest.Get(d)
+	if x.several {
+		earlier, _ := ds.earlier.Get(d)
+		buf, x.several = append(buf, earlier...), false
+	}
+	return append(buf, x)
 }
 
 func (ds *doubts) set(d routeset.Dest, all []doubt) {
-	delete(ds.earlier, d)
-	ds.marks.Set(d, len(all) > 0)
-	if len(all) == 0 {
+	was, had := ds.latest.Get(d)
+	if was.several {
+		ds.earlier.Delete(d)
+	}
+	if ds.marks.Set(d, len(all) > 0); len(all) == 0 {
 		ds.paths.Remove(uint32(d))
-		if delete(ds.latest, d); len(ds.latest) == 0 {
-			*ds = newDoubts() // a map never shrinks, and an event may have made it huge
-		}
+		ds.latest.Delete(d)
 		return
 	}
-	ds.paths.Add(uint32(d))
-	last := len(all) - 1
-	if ds.latest[d] = all[last]; last > 0 {
-		ds.earlier[d] = slices.Clone(all[:last])
+	if !had {
+		ds.paths.Add(uint32(d))
 	}
+	x, earlier := all[len(all)-1], all[:len(all)-1]
+	if x.several = len(earlier) > 0; x.several {
+		ds.earlier.Set(d, append([]doubt(nil), earlier...))
+	}
+	ds.latest.Set(d, x)
 }
 
 func (ds *doubts) add(d routeset.Dest, x doubt) {
@@ -93,7 +107,7 @@ func (v *VantagePoint) Doubt(d routeset.Dest) (Doubt, bool) {
 	if !v.notes.doubts.marks.Has(d) {
 		return Doubt{}, false
 	}
-	x, ok := v.notes.doubts.latest[d]
+	x, ok := v.notes.doubts.latest.Get(d)
 	return v.spell(x), ok
 }
 
@@ -105,7 +119,7 @@ func (v *VantagePoint) spell(x doubt) Doubt {
 func (v *VantagePoint) Contradicted() *roaring.Bitmap { return v.notes.doubts.paths }
 
 func (v *VantagePoint) raiseDoubt(d routeset.Dest, x Doubt) {
-	v.notes.doubts.add(d, doubt{x.At, v.table.AddHop(x.Hop), uint8(x.TTL), x.Manner})
+	v.notes.doubts.add(d, doubt{at: x.At, hop: v.table.AddHop(x.Hop), ttl: uint8(x.TTL), manner: x.Manner})
 	v.notes.unsaved = true
 }
 

@@ -303,7 +303,8 @@ func TestWhatHasExpiredIsFreed(t *testing.T) {
 	f.decide(Decisions{Varying: reached("P").Hops})
 	f.apply(Entry{Now: second(3600)})
 	f.want([]int{len(f.VP("vp").courses.log), len(f.VP("vp").suspicions.single.log), len(f.strays), len(f.closed), len(f.varying)}, "[0 0 0 0 0]")
-	f.want(f.VP("vp").holdings, "{[] []}")
+	h := f.VP("vp").holdings
+	f.want([]any{h.narrow, h.wide, slices.Max(h.sieve[:])}, "[[] [] 0]")
 }
 
 func TestAZonesOtherPathsGetAStateThatItsFateBearsOut(t *testing.T) {

@@ -155,6 +155,7 @@ func (l *EventLedger) awaitFreezing() {
 		if acc.unfrozen == nil {
 			continue
 		}
+		acc.vp.unfrozen.AddAll(acc.unfrozen)
 		acc.freezing = cmp.Or(acc.freezing, &freezing{})
 		for _, o := range l.pinned {
 			if theirs := o.account(acc.vp); theirs != nil {
@@ -170,9 +171,7 @@ func (l *EventLedger) frozen() bool {
 	return !slices.ContainsFunc(l.accounts, func(acc *account) bool { return acc.unfrozen != nil })
 }
 
-func (v *VantagePoint) awaitsFreezing(d routeset.Dest) bool {
-	return slices.ContainsFunc(v.closing, func(c closingAccount) bool { return c.unfrozen.Contains(uint32(d)) })
-}
+func (v *VantagePoint) awaitsFreezing(d routeset.Dest) bool { return v.unfrozen.Has(d) }
 
 // freezeSome goes on with the rounds that have closed, unless the entry has had to freeze its share already.
 func (a *applier) freezeSome() {
@@ -251,7 +250,7 @@ func (a *applier) freezePath(vp *VantagePoint, d routeset.Dest) {
 		return
 	}
 	// Ending one round's move changes the course that another's is read from, so all are read first.
-	ends, record := make([]ending, 0, 2), make(blob.Writer, 0, 128)
+	ends := make([]ending, 0, 4)
 	for _, c := range vp.closing {
 		if !c.unfrozen.CheckedRemove(uint32(d)) {
 			continue
@@ -261,13 +260,14 @@ func (a *applier) freezePath(vp *VantagePoint, d routeset.Dest) {
 			ends = append(ends, ending{c.ledger, d, old, next, mv.state.Reported()})
 		}
 		if mv.state != ledger.None && c.ledger.ClosedAs != event.Merged {
-			record = record[:0]
-			vp.writeMove(&record, d, mv)
-			c.freezing.fixed.put(d, record)
+			record := vp.draft()
+			vp.writeMove(record, d, mv)
+			c.freezing.fixed.put(d, *record)
 		}
 		c.ledger.revised = a.version
 		a.frozen++
 	}
+	vp.unfrozen.Set(d, false)
 	for _, e := range ends {
 		vp.end(e)
 	}

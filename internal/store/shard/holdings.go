@@ -20,6 +20,8 @@ type holdings struct {
 	// narrow lists, by path, each one that was ever put in a small account. wide has the other rounds.
 	narrow []holding
 	wide   []*EventLedger
+	// sieve has a bit for the hash of each path in narrow. A search of that waits for memory at each step.
+	sieve [64]uint64
 }
 
 type holding struct {
@@ -41,6 +43,7 @@ func (h *holdings) add(l *EventLedger, had int, paths *roaring.Bitmap) {
 		for d := range routeset.Dests(paths) {
 			if i, listed := h.listed(d); !slices.Contains(listed, holding{d, l}) {
 				h.narrow = slices.Insert(h.narrow, i, holding{d, l})
+				h.sieve[sieveBit(d)/64] |= 1 << (sieveBit(d) % 64)
 			}
 		}
 	}
@@ -48,8 +51,14 @@ func (h *holdings) add(l *EventLedger, had int, paths *roaring.Bitmap) {
 
 func (h *holdings) remove(l *EventLedger) {
 	h.narrow = slices.DeleteFunc(h.narrow, func(x holding) bool { return x.ledger == l })
+	clear(h.sieve[:])
+	for _, x := range h.narrow {
+		h.sieve[sieveBit(x.dest)/64] |= 1 << (sieveBit(x.dest) % 64)
+	}
 	h.wide = slices.DeleteFunc(h.wide, func(o *EventLedger) bool { return o == l })
 }
+
+func sieveBit(d routeset.Dest) uint32 { return uint32(d) * 0x9e3779b9 >> 20 }
 
 func (h *holdings) listed(d routeset.Dest) (first int, _ []holding) {
 	first = sort.Search(len(h.narrow), func(i int) bool { return h.narrow[i].dest >= d })
@@ -62,10 +71,12 @@ func (h *holdings) listed(d routeset.Dest) (first int, _ []holding) {
 
 // of appends, in no particular order, those of the rounds that may hold a path which pass a test.
 func (h *holdings) of(found []*EventLedger, d routeset.Dest, wanted func(*EventLedger) bool) []*EventLedger {
-	_, listed := h.listed(d)
-	for _, x := range listed {
-		if wanted(x.ledger) {
-			found = append(found, x.ledger)
+	if h.sieve[sieveBit(d)/64]>>(sieveBit(d)%64)&1 != 0 {
+		_, listed := h.listed(d)
+		for _, x := range listed {
+			if wanted(x.ledger) {
+				found = append(found, x.ledger)
+			}
 		}
 	}
 	for _, l := range h.wide {
@@ -105,7 +116,7 @@ func (v *VantagePoint) leave(l *EventLedger) { v.ledgers = withoutLedger(v.ledge
 // Before the fourth cluster version some rules went by whatever the holdings gave.
 func (v *VantagePoint) roundsOf(found []*EventLedger, d routeset.Dest, wanted func(*EventLedger) bool) []*EventLedger {
 	return v.holdings.of(found, d, func(l *EventLedger) bool {
-		return wanted(l) && (l.Account(v).State(d) != ledger.None || !l.Closed && l.account(v).held(d) || !l.shard.Follows(roster.FourthVersion))
+		return wanted(l) && (l.Account(v).State(d) != ledger.None || !l.Closed && l.account(v).keepsInMind(d) || !l.shard.Follows(roster.FourthVersion))
 	})
 }
 
@@ -113,7 +124,7 @@ func (v *VantagePoint) roundsOf(found []*EventLedger, d routeset.Dest, wanted fu
 func (v *VantagePoint) ledgersOf(d routeset.Dest) iter.Seq[*EventLedger] {
 	return func(yield func(*EventLedger) bool) {
 		open := v.roundsOf(make([]*EventLedger, 0, 16), d, func(l *EventLedger) bool { return !l.Closed })
-		slices.SortFunc(open, func(a, b *EventLedger) int { return cmp.Compare(a.ID, b.ID) })
+		slices.SortFunc(open, byID)
 		for _, l := range open {
 			if !yield(l) {
 				return
@@ -122,13 +133,23 @@ func (v *VantagePoint) ledgersOf(d routeset.Dest) iter.Seq[*EventLedger] {
 	}
 }
 
+// openRounds appends, by ID, the open rounds whose accounts pass a test, which only one that holds the path may do.
+// That costs less than asking first whether each does.
+func (v *VantagePoint) openRounds(found []*EventLedger, d routeset.Dest, wanted func(*account) bool) []*EventLedger {
+	found = v.holdings.of(found, d, func(l *EventLedger) bool { return !l.Closed && wanted(l.account(v)) })
+	slices.SortFunc(found, byID)
+	return found
+}
+
+func byID(a, b *EventLedger) int { return cmp.Compare(a.ID, b.ID) }
+
+// everReporting appends, by ID, the open rounds that have, or may have, reported a path.
+func (v *VantagePoint) everReporting(found []*EventLedger, d routeset.Dest) []*EventLedger {
+	return v.openRounds(found, d, func(acc *account) bool { return acc.everReported(d) })
+}
+
 func (v *VantagePoint) inOpenEvent(d routeset.Dest) bool {
-	for l := range v.ledgersOf(d) {
-		if l.account(v).held(d) {
-			return true
-		}
-	}
-	return false
+	return len(v.openRounds(make([]*EventLedger, 0, 4), d, func(acc *account) bool { return acc.held(d) })) > 0
 }
 
 // inRound reports whether a round is open, and has an account here.

@@ -58,19 +58,33 @@ func (a *applier) label(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap,
 }
 
 func (acc *account) claim(paths *roaring.Bitmap) {
-	if acc.claimed != nil {
+	if acc.vp.claimed.AddAll(paths); acc.claimed != nil {
 		acc.claimed.Or(paths)
 	} else if !paths.IsEmpty() {
 		acc.claimed = paths
 	}
 }
 
+// markClaims forgets the claims of the rounds that have closed.
+func (v *VantagePoint) markClaims() {
+	v.claimed = routeset.Marks{}
+	for _, l := range v.ledgers {
+		if acc := l.account(v); acc.claimed != nil {
+			v.claimed.AddAll(acc.claimed)
+		}
+	}
+}
+
 // retryClaims attaches a path to the rounds that called it Changed too soon, if a new result has brought the proof.
 func (a *applier) retryClaims(vp *VantagePoint, d routeset.Dest) {
-	for l := range vp.ledgersOf(d) {
-		if acc := l.account(vp); acc.claimed != nil && acc.claimed.Contains(uint32(d)) && acc.State(d) == ledger.InferredChanged {
-			a.attach(l, vp, roaring.BitmapOf(uint32(d)))
-		}
+	if !vp.claimed.Has(d) {
+		return
+	}
+	unproven := func(acc *account) bool {
+		return acc.claimed != nil && acc.claimed.Contains(uint32(d)) && acc.State(d) == ledger.InferredChanged
+	}
+	for _, l := range vp.openRounds(make([]*EventLedger, 0, 4), d, unproven) {
+		a.attach(l, vp, roaring.BitmapOf(uint32(d)))
 	}
 }
 
@@ -79,7 +93,7 @@ func (a *applier) attach(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap
 	a.freezeAny(vp, paths)
 	l.enrol(vp)
 	m, proven, fresh := l.mover(vp), roaring.New(), roaring.New()
-	for d := range routeset.Dests(paths) {
+	for d := range vp.warmed(paths) {
 		c := vp.course(d)
 		if l.reclaim(c) {
 			vp.setCourse(d, c)

@@ -182,6 +182,7 @@ func (acc *account) readNotes(in *blob.Reader) {
 	has := in.Uint()
 	if has&hasClaimed != 0 {
 		acc.claimed = in.Bitmap()
+		acc.vp.claimed.AddAll(acc.claimed)
 	}
 	if has&hasUnsuspected != 0 {
 		acc.unsuspected.Or(in.Bitmap())

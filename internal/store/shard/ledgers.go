@@ -96,12 +96,16 @@ func (acc *account) all() *roaring.Bitmap {
 
 // held reports whether all has a path. The account may be nil.
 func (acc *account) held(d routeset.Dest) bool {
-	return acc != nil && acc.State(d) != ledger.None || acc.everReported(d)
+	return acc != nil && acc.State(d) != ledger.None || acc.keepsInMind(d)
+}
+
+func (acc *account) keepsInMind(d routeset.Dest) bool {
+	return acc != nil && acc.unlisted != nil && acc.unlisted.Contains(uint32(d))
 }
 
 // everReported reports whether the round has, or may have, reported a path. The account may be nil.
 func (acc *account) everReported(d routeset.Dest) bool {
-	return acc != nil && (acc.State(d).Reported() || acc.unlisted != nil && acc.unlisted.Contains(uint32(d)))
+	return acc != nil && acc.Reports(d) || acc.keepsInMind(d)
 }
 
 func (l *EventLedger) roundID() roundID { return roundID{l.ID, l.Round} }

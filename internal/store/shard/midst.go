@@ -46,14 +46,14 @@ func (s *State) doubtDiscovered(l *EventLedger, joined []route.Addr) {
 			continue
 		}
 		var paths []routeset.Dest
-		for _, hop := range joined {
-			for d := range routeset.Dests(vp.Routes.Through(hop)) {
-				if measured, _ := vp.Routes.Times(d); measured >= since && vp.Routes.Source(d) == routeset.Probed && l.Account(vp).State(d) != ledger.Changed {
-					paths = append(paths, d)
-				}
+		for d := range routeset.Dests(vp.Routes.Through(joined...)) {
+			if measured, _ := vp.Routes.Times(d); measured >= since && vp.Routes.Source(d) == routeset.Probed {
+				paths = append(paths, d)
 			}
 		}
-		vp.suspectAll(batchSuspicion{suspicion: suspicion{since: s.now.Add(traceSpan)}, paths: routeset.Bitmap(paths)})
+		unproven := routeset.Bitmap(paths)
+		unproven.AndNot(l.Account(vp).Paths(ledger.Changed))
+		vp.suspectAll(batchSuspicion{suspicion: suspicion{since: s.now.Add(traceSpan)}, paths: unproven})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -111,6 +112,7 @@ var stateForms = storetest.Forms{
 
 	"shard.State.spare": nil, "shard.State.books": nil, "shard.State.old": nil, "shard.past.lagging": nil, "shard.VantagePoint.imports": nil,
 	"shard.holdings": nil, "shard.changeIndex": nil, "shard.departures": nil, "routeset.Marks": nil,
+	"shard.State.draft": nil, "shard.VantagePoint.room": nil, "shard.State.mayVary": nil,
 
 	// These lead back to what is compared elsewhere.
 	"shard.EventLedger.shard": nil, "shard.VantagePoint.table": nil, "shard.State.byName": nil,
@@ -127,9 +129,13 @@ var stateForms = storetest.Forms{
 	},
 	"shard.undecided": func(p any) any { return p.(*undecided).live() },
 	"shard.replies":   func(p any) any { return fmt.Sprintf("%x", p.(*replies).encode()) },
+	"shard.doubts": func(p any) any {
+		ds := p.(*doubts)
+		return []any{maps.Collect(ds.latest.All()), maps.Collect(ds.earlier.All()), ds.paths}
+	},
 	"shard.shelf": func(p any) any {
 		s, records := p.(*shelf), map[routeset.Dest]string{}
-		for d := range s.at {
+		for d := range s.at.All() {
 			records[d] = string(s.get(d))
 		}
 		return fmt.Sprintf("%x", records)

@@ -79,7 +79,7 @@ type replies struct {
 	unsaved bool
 }
 
-const replyBuckets = 1024
+const replyBuckets = 4096
 
 type filedReply struct {
 	reply

@@ -46,7 +46,6 @@ func (a *applier) saveAll(saves Saves) {
 		a.out.Findings = slices.Grow(a.out.Findings, saves.results())
 	}
 	for _, save := range saves {
-		a.warmResults(save)
 		a.save(save)
 	}
 }
@@ -59,20 +58,25 @@ func (a *applier) save(save Save) {
 	if !vp.Lease.Admit(save.Batch.ID()) {
 		return
 	}
-	for _, result := range save.Batch.Results {
-		d, known := a.table.DestOf(result.Dest)
-		result.Trace = trimmed(result.Trace)
-		switch {
-		case !known || !vp.Routes.Tracked().Contains(uint32(d)):
-			a.out.skip(Untracked)
-		case result.At <= 0 || result.At > routeset.MaxTime || result.Trace != nil && !wellFormed(*result.Trace):
-			a.out.skip(Malformed)
-		default:
-			vp.LastResult = max(vp.LastResult, result.At)
-			vp.noteSending(d, result.Unsent)
-			if f := a.store(vp, d, result); !a.Unwatched {
-				a.out.Findings = append(a.out.Findings, f)
-			}
+	for results := range slices.Chunk(save.Batch.Results, warmAtOnce) {
+		for i, w := range vp.warmResults(results, make([]routeset.Want, 0, warmAtOnce)) {
+			a.saveResult(vp, w.Dest, results[i])
+		}
+	}
+}
+
+func (a *applier) saveResult(vp *VantagePoint, d routeset.Dest, result probe.Result) {
+	result.Trace = trimmed(result.Trace)
+	switch {
+	case d == noDest || !vp.Routes.Tracks(d):
+		a.out.skip(Untracked)
+	case result.At <= 0 || result.At > routeset.MaxTime || result.Trace != nil && !wellFormed(*result.Trace):
+		a.out.skip(Malformed)
+	default:
+		vp.LastResult = max(vp.LastResult, result.At)
+		vp.noteSending(d, result.Unsent)
+		if f := a.store(vp, d, result); !a.Unwatched {
+			a.out.Findings = append(a.out.Findings, f)
 		}
 	}
 }

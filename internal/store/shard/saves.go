@@ -52,10 +52,11 @@ func (saves *Saves) UnmarshalCBOR(data []byte) error {
 		save := &(*saves)[i]
 		save.VP, save.Batch.Epoch, save.Batch.Seq = route.VP(in.Bytes()), probe.Epoch(in.Uint()), in.Uint()
 		save.Batch.Results = resized(save.Batch.Results, in.Len())
-		var r probe.Result
+		last := &probe.Result{}
 		for j := range save.Batch.Results {
-			r = readResult(&in, &r)
-			save.Batch.Results[j] = r
+			r := &save.Batch.Results[j]
+			readResult(&in, r, last)
+			last = r
 		}
 	}
 	return in.End()
@@ -119,8 +120,8 @@ func writeResult(w *blob.Writer, r, last *probe.Result) {
 	}
 }
 
-func readResult(in *blob.Reader, last *probe.Result) (r probe.Result) {
-	r.Order = last.Order + probe.OrderID(in.Int())
+func readResult(in *blob.Reader, r, last *probe.Result) {
+	*r = probe.Result{Order: last.Order + probe.OrderID(in.Int())}
 	flags := in.Below(2 * hasOnce)
 	r.Dest, r.At, r.TTL, r.Hop = in.Addr(), last.At+route.Time(in.Int()), uint8(in.Uint()), in.Addr()
 	if flags&hasUnanswered != 0 {
@@ -144,7 +145,6 @@ func readResult(in *blob.Reader, last *probe.Result) (r probe.Result) {
 		r.Once = probe.TTLSet(in.Uint())
 	}
 	r.Unsent = flags&isUnsent != 0
-	return r
 }
 
 // A detail's second field does the same.

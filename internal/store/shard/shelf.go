@@ -15,14 +15,14 @@ import (
 // adds nothing for the collector to follow, and a checkpoint captures the block without copying it.
 type shelf struct {
 	log []byte
-	at  map[routeset.Dest]uint32
+	at  routeset.Map[uint32]
 	// dead counts the bytes of the records that later ones have replaced.
 	dead int
 }
 
 // get returns a path's record, which is read-only, or nil.
 func (s *shelf) get(d routeset.Dest) []byte {
-	at, ok := s.at[d]
+	at, ok := s.at.Get(d)
 	if !ok {
 		return nil
 	}
@@ -39,7 +39,7 @@ func (s *shelf) put(d routeset.Dest, record []byte) {
 	s.dead += len(old)
 	s.append(d, record)
 	switch {
-	case len(s.at) == 0:
+	case s.at.Len() == 0:
 		*s = shelf{}
 	case 2*s.dead > len(s.log):
 		s.compact()
@@ -47,29 +47,30 @@ func (s *shelf) put(d routeset.Dest, record []byte) {
 }
 
 func (s *shelf) append(d routeset.Dest, record []byte) {
+	if need := len(s.log) + len(record) + 2*binary.MaxVarintLen32; need > cap(s.log) { // append would copy a long one twice as often
+		s.log = append(make([]byte, 0, need+need/2), s.log...)
+	}
 	w := blob.Writer(s.log)
 	if w.Uint(uint64(d)); len(record) == 0 {
-		delete(s.at, d)
+		s.at.Delete(d)
 	} else {
-		if s.at == nil {
-			s.at = map[routeset.Dest]uint32{}
-		}
-		s.at[d] = uint32(len(w))
+		s.at.Set(d, uint32(len(w)))
 	}
 	w.Bytes(record)
 	s.log = w
 }
 
 func (s *shelf) compact() {
-	next := shelf{log: make([]byte, 0, len(s.log)-s.dead), at: make(map[routeset.Dest]uint32, len(s.at))}
-	for in := blob.NewReader(s.log); in.More(); {
+	old := s.log
+	s.log, s.dead = make([]byte, 0, (len(old)-s.dead)*3/2), 0
+	// A record only moves towards the start, so no later one of its path is taken for it.
+	for in := blob.NewReader(old); in.More(); {
 		d := routeset.Dest(in.Uint())
-		at := len(s.log) - len(in.Rest())
-		if record := in.Bytes(); int(s.at[d]) == at {
-			next.append(d, record)
+		live, _ := s.at.Get(d)
+		if at, record := len(old)-len(in.Rest()), in.Bytes(); int(live) == at {
+			s.append(d, record)
 		}
 	}
-	*s = next
 }
 
 // load fills an empty shelf from another's log.
@@ -113,7 +114,7 @@ func (s *listedShelf) put(d routeset.Dest, record []byte) {
 
 func (s *listedShelf) load(log []byte) error {
 	err := s.shelf.load(log)
-	for d := range s.at {
+	for d := range s.at.All() {
 		s.paths.Add(uint32(d))
 		s.marks.Set(d, true)
 	}

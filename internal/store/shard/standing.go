@@ -146,13 +146,8 @@ func (v *VantagePoint) Reporting(d routeset.Dest) []event.ID {
 	return ids
 }
 
-func (v *VantagePoint) reporting(d routeset.Dest) (ledgers []*EventLedger) {
-	for l := range v.ledgersOf(d) {
-		if l.Account(v).State(d).Reported() {
-			ledgers = append(ledgers, l)
-		}
-	}
-	return ledgers
+func (v *VantagePoint) reporting(d routeset.Dest) []*EventLedger {
+	return v.openRounds(nil, d, func(acc *account) bool { return acc.Reports(d) })
 }
 
 // questioned reports whether a reply on a path may have a doubt to lift.
@@ -166,8 +161,11 @@ func (v *VantagePoint) suspected(d routeset.Dest) bool {
 
 // dueSuspicions returns those that closed rounds will leave on a path once its page is written.
 func (v *VantagePoint) dueSuspicions(d routeset.Dest) (all []suspicion) {
+	if !v.awaitsFreezing(d) || !v.courses.has(d) {
+		return nil
+	}
 	for _, c := range v.closing {
-		if c.unfrozen.Contains(uint32(d)) && v.courses.has(d) {
+		if c.unfrozen.Contains(uint32(d)) {
 			course := v.course(d)
 			if s := c.ledger.detourDoubt(course, c.ledger.oldLeg(course, c.proof(d))); s.ttls != 0 {
 				all = append(all, s)

@@ -14,6 +14,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/blob"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/kv"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -44,6 +45,8 @@ type State struct {
 	vps     []*VantagePoint
 	byName  map[route.VP]*VantagePoint
 	varying map[SeenHop]route.Time // until when
+	// mayVary has a bit for the hash of each of those hops. Most hops are asked about, and few vary.
+	mayVary [varyingBits / 64]uint64
 	// lost holds the hops that do not vary at one vantage point, whatever they do at the others.
 	lost map[SeenHop]route.Time
 
@@ -84,6 +87,8 @@ type State struct {
 
 	saved savedState
 	spare Saves
+	// draft is room for a record that is about to be copied.
+	draft blob.Writer
 }
 
 // New returns an empty shard. Questions about the past need rows, which Load provides.
@@ -123,4 +128,6 @@ func (s *State) VP(name route.VP) *VantagePoint { return s.byName[name] }
 const VariesFor = 15 * time.Minute
 
 // Varies reports whether a hop is known, at every vantage point, to be one of several that a router picks from packet by packet.
-func (s *State) Varies(hop route.Addr) bool { return s.varying[SeenHop{Hop: hop}] > s.now }
+func (s *State) Varies(hop route.Addr) bool {
+	return s.hashVaries(hop) && s.varying[SeenHop{Hop: hop}] > s.now
+}

@@ -108,7 +108,7 @@ const (
 type suspicions struct {
 	single  listedShelf
 	batches []*batchSuspicion
-	// batched has every path of theirs, and some that they have dropped.
+	// batched has every path of theirs.
 	batched routeset.Marks
 }
 
@@ -123,46 +123,60 @@ func readSuspicion(in *blob.Reader) suspicion {
 	return suspicion{probe.TTLSet(in.Uint()), route.Time(in.Int()), readRoundID(in), in.Bool()}
 }
 
-func (ss *suspicions) has(d routeset.Dest) bool {
-	return ss.single.has(d) || ss.batched.Has(d) && slices.ContainsFunc(ss.batches, func(b *batchSuspicion) bool { return b.paths.Contains(uint32(d)) })
-}
+func (ss *suspicions) has(d routeset.Dest) bool { return ss.single.has(d) || ss.batched.Has(d) }
 
 // of returns the suspicions on a path whose stored route is r.
-func (ss *suspicions) of(d routeset.Dest, r route.Route) (all []suspicion) {
+func (ss *suspicions) of(d routeset.Dest, r route.Route) []suspicion {
+	return ss.appendOf(make([]suspicion, 0, 8), d, r) // on the caller's stack, once this is inlined
+}
+
+func (ss *suspicions) appendOf(all []suspicion, d routeset.Dest, r route.Route) []suspicion {
 	for in := blob.NewReader(ss.single.get(d)); in.More(); {
 		all = append(all, readSuspicion(&in))
 	}
+	if !ss.batched.Has(d) {
+		return all
+	}
 	for _, b := range ss.batches {
-		if ss.batched.Has(d) && b.paths.Contains(uint32(d)) {
+		if b.paths.Contains(uint32(d)) {
 			all = append(all, b.on(r))
 		}
 	}
 	return all
 }
 
-// set replaces the suspicions on a path. It drops those that have no hop left in question.
-func (ss *suspicions) set(d routeset.Dest, all []suspicion) {
+// setSuspicions replaces those on a path. It drops those that have no hop left in question.
+func (v *VantagePoint) setSuspicions(d routeset.Dest, all []suspicion) {
 	for ; len(all) > mostSuspicions; all = all[1:] {
 		all[1] = all[1].with(all[0])
 	}
-	var w blob.Writer
+	ss, w := &v.suspicions, v.draft()
 	for i, s := range all {
 		repeated := slices.ContainsFunc(all[i+1:], func(o suspicion) bool {
 			return o.report == s.report && o.since >= s.since && (o.fleeting || !s.fleeting) && s.ttls&^o.ttls == 0
 		})
 		if s.ttls != 0 && !repeated {
-			s.write(&w)
+			s.write(w)
 		}
 	}
-	if ss.single.put(d, w); ss.batched.Has(d) {
+	if ss.single.put(d, *w); ss.batched.Has(d) {
 		ss.batched.Set(d, false)
 		ss.dropBatches(func(b *batchSuspicion) bool { return b.paths.CheckedRemove(uint32(d)) && b.paths.IsEmpty() })
 	}
 }
 
 func (ss *suspicions) dropBatches(drop func(*batchSuspicion) bool) {
-	if ss.batches, ss.single.unsaved = slices.DeleteFunc(ss.batches, drop), true; len(ss.batches) == 0 {
+	freed := false
+	ss.batches, ss.single.unsaved = slices.DeleteFunc(ss.batches, func(b *batchSuspicion) bool {
+		dropped := drop(b)
+		freed = freed || dropped && !b.paths.IsEmpty()
+		return dropped
+	}), true
+	if freed {
 		ss.batched = routeset.Marks{}
+		for _, b := range ss.batches {
+			ss.batched.AddAll(b.paths)
+		}
 	}
 }
 
@@ -170,9 +184,7 @@ func (ss *suspicions) addBatch(b batchSuspicion) {
 	if !b.paths.IsEmpty() {
 		ss.batches, ss.single.unsaved = append(ss.batches, &b), true
 	}
-	for d := range routeset.Dests(b.paths) {
-		ss.batched.Set(d, true)
-	}
+	ss.batched.AddAll(b.paths)
 }
 
 // capture returns the stored form, or nil if it has not changed.
@@ -210,14 +222,14 @@ func (ss *suspicions) decode(value []byte) error {
 }
 
 // reviseSuspicions changes each suspicion on a path.
-func (v *VantagePoint) reviseSuspicions(d routeset.Dest, r route.Route, revise func(*suspicion)) {
+func (v *VantagePoint) reviseSuspicions(d routeset.Dest, r route.Route, revise func(suspicion) suspicion) {
 	all, revised := v.suspicions.of(d, r), false
 	for i, was := range all {
-		revise(&all[i])
+		all[i] = revise(was)
 		revised = revised || all[i] != was
 	}
 	if revised {
-		v.suspicions.set(d, all)
+		v.setSuspicions(d, all)
 	}
 }
 
@@ -229,7 +241,7 @@ func (v *VantagePoint) suspect(d routeset.Dest, r route.Route, s suspicion) {
 		}
 	}
 	if s.ttls != 0 {
-		v.suspicions.set(d, append(v.suspicions.of(d, r), s))
+		v.setSuspicions(d, append(v.suspicions.of(d, r), s))
 	}
 }
 
@@ -240,8 +252,9 @@ func (v *VantagePoint) suspectAll(b batchSuspicion) {
 		v.suspicions.addBatch(b)
 		return
 	}
-	for d := range routeset.Dests(b.paths) {
-		r, _ := v.Routes.Route(d, nil)
+	var buf [route.MaxHops + 1]route.Addr
+	for d := range v.warmed(b.paths) {
+		r, _ := v.Routes.Route(d, buf[:0])
 		v.suspect(d, r, b.on(r))
 	}
 }
@@ -259,10 +272,11 @@ func (v *VantagePoint) passSuspicions(paths *roaring.Bitmap, from, to roundID) {
 	v.suspicions.dropBatches(func(b *batchSuspicion) bool { return b.paths.IsEmpty() })
 	for d := range routeset.Dests(roaring.And(paths, &v.suspicions.single.paths)) {
 		r, _ := v.Routes.Route(d, nil)
-		v.reviseSuspicions(d, r, func(s *suspicion) {
+		v.reviseSuspicions(d, r, func(s suspicion) suspicion {
 			if s.report == from {
 				s.report = to
 			}
+			return s
 		})
 	}
 }
@@ -304,11 +318,12 @@ func shifted(ttls probe.TTLSet, old, next route.Route) (now probe.TTLSet) {
 
 // liftReport lifts the suspicion that a round cast on a path by reporting it.
 func (v *VantagePoint) liftReport(d routeset.Dest, round roundID) {
-	r, _ := v.Routes.Route(d, nil)
-	v.reviseSuspicions(d, r, func(s *suspicion) {
+	r, _ := v.Routes.Route(d, make([]route.Addr, 0, route.MaxHops+1))
+	v.reviseSuspicions(d, r, func(s suspicion) suspicion {
 		if s.report == round {
 			s.ttls = 0
 		}
+		return s
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/store/blob"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/watched"
@@ -39,10 +40,13 @@ type VantagePoint struct {
 
 	table   *routeset.Table
 	undone  *sites         // the shard's
+	room    *blob.Writer   // the shard's draft
 	ledgers []*EventLedger // the open ones with an account here, by ID
 	// holdings has those, and the closed ones that are in memory.
 	holdings holdings
 	closing  []closingAccount
+	// unfrozen has the paths that those have yet to freeze. claimed has all that the open ones have claimed, and some others.
+	unfrozen, claimed routeset.Marks
 
 	notes       notes
 	suspicions  suspicions
@@ -80,11 +84,17 @@ func (v *VantagePoint) Ledgers() []*EventLedger { return v.ledgers }
 // Imports changes whenever paths or routes do, other than by a result. It is not stored.
 func (v *VantagePoint) Imports() uint64 { return v.imports }
 
+// draft returns an empty record, which is good until the next. It is not for readers.
+func (v *VantagePoint) draft() *blob.Writer {
+	*v.room = (*v.room)[:0]
+	return v.room
+}
+
 // addVP returns a vantage point, adding it or bringing it back if need be.
 func (s *State) addVP(name route.VP) *VantagePoint {
 	vp := s.VP(name)
 	if vp == nil {
-		vp = &VantagePoint{Name: name, Index: len(s.vps), Routes: routeset.New(s.table), table: s.table, undone: &s.undone, pathGaps: newPathGaps()}
+		vp = &VantagePoint{Name: name, Index: len(s.vps), Routes: routeset.New(s.table), table: s.table, undone: &s.undone, room: &s.draft, pathGaps: newPathGaps()}
 		vp.notes = notes{doubts: newDoubts(), detoured: roaring.New(), outdated: roaring.New()}
 		s.vps, s.byName[name] = append(s.vps, vp), vp
 	}
@@ -204,7 +214,7 @@ func (a *applier) untrack(vp *VantagePoint, paths *roaring.Bitmap) {
 	vp.faded.AndNot(paths)
 	for d := range routeset.Dests(roaring.And(paths, vp.Doubted())) {
 		vp.settleDoubts(d, func(Doubt) bool { return true })
-		vp.suspicions.set(d, nil)
+		vp.setSuspicions(d, nil)
 	}
 	vp.notes.detoured.AndNot(paths)
 	vp.notes.outdated.AndNot(paths)

@@ -19,7 +19,7 @@ func (h SeenHop) compare(o SeenHop) int { return cmp.Or(h.Hop.Compare(o.Hop), cm
 
 // VariesAt is like Varies, but knows one vantage point's local addresses and lost ways too.
 func (s *State) VariesAt(vp *VantagePoint, hop route.Addr) bool {
-	return (s.Varies(hop) || hop.Local() && s.varying[SeenHop{vp.Name, hop}] > s.now) && !s.Lost(vp, hop)
+	return s.hashVaries(hop) && (s.Varies(hop) || hop.Local() && s.varying[SeenHop{vp.Name, hop}] > s.now) && !s.Lost(vp, hop)
 }
 
 func (s *State) variesAt(vp *VantagePoint) func(route.Addr) bool {
@@ -40,6 +40,27 @@ func (s *State) Lost(vp *VantagePoint, hop route.Addr) bool {
 func (a *applier) noteVarying(h SeenHop) {
 	if h.Hop.Answers() {
 		a.varying[h] = a.now.Add(VariesFor)
+		a.sieve(h.Hop)
+	}
+}
+
+const varyingBits = 1 << 14
+
+func (s *State) hashVaries(hop route.Addr) bool {
+	bit := hashOf(hop) * varyingBits >> 32
+	return s.mayVary[bit/64]>>(bit%64)&1 != 0
+}
+
+func (s *State) sieve(hop route.Addr) {
+	bit := hashOf(hop) * varyingBits >> 32
+	s.mayVary[bit/64] |= 1 << (bit % 64)
+}
+
+// sieveVarying leaves only the bits of the hops that are listed now.
+func (s *State) sieveVarying() {
+	clear(s.mayVary[:])
+	for h := range s.varying {
+		s.sieve(h.Hop)
 	}
 }
 

@@ -30,6 +30,11 @@ func NoPaths() *Paths { return &Paths{Covered: roaring.New()} }
 // With returns the record once the paths that have a route, are excluded, or whose probes cannot be sent have changed at a time.
 // If that changes nothing it returns p.
 func (p *Paths) With(at route.Time, routed, excluded, unsent *roaring.Bitmap) *Paths {
+	// As a rule all is as it was, which shows without making a bitmap.
+	if all := routed.GetCardinality(); !slices.ContainsFunc(p.Gaps, func(g Gap) bool { return g.To == forever }) &&
+		!routed.Intersects(excluded) && !routed.Intersects(unsent) && p.Covered.GetCardinality() == all && p.Covered.AndCardinality(routed) == all {
+		return p
+	}
 	covered := roaring.AndNot(routed, excluded)
 	lasting := map[Reason]*roaring.Bitmap{Excluded: roaring.And(routed, excluded), Removed: roaring.AndNot(p.known(), routed), Blind: roaring.And(covered, unsent)}
 	covered.AndNot(unsent)
