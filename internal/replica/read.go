@@ -89,20 +89,45 @@ type readers struct {
 
 // Read returns once the machine reflects every entry that was committed before the call.
 // Without a majority it waits until ctx ends, or tens of thousands of later calls are waiting.
-func (g *Group) Read(ctx context.Context) error {
-	if a := &g.node.arrivals; g.id == Catalog { // which every answer reads once
+func (g *Group) Read(ctx context.Context) error { return g.Join().Wait(ctx, 0) }
+
+// Reading is a Read that has begun. One goroutine can have many under way, which then share their packets.
+type Reading struct {
+	group *Group
+	with  *readers
+}
+
+// Join begins a Read.
+func (g *Group) Join() Reading { return Reading{g, g.join()} }
+
+// Wait ends it, and may be repeated. It gives up after patience, unless that is zero.
+func (r Reading) Wait(ctx context.Context, patience time.Duration) error {
+	select {
+	case <-r.with.ready:
+		return r.with.err
+	default:
+	}
+	n := r.group.node
+	if a := &n.arrivals; r.group.id == Catalog { // which every answer reads once
 		defer a.waiting.Add(-1)
 		if a.waiting.Add(1) > crowd {
-			a.crowdedUntil.Store(int64(g.node.mono() + crowdedFor))
+			a.crowdedUntil.Store(int64(n.mono() + crowdedFor))
 		}
 	}
-	r := g.join()
+	var late <-chan time.Time
+	if patience != 0 {
+		timer := time.NewTimer(patience)
+		defer timer.Stop()
+		late = timer.C
+	}
 	select {
-	case <-r.ready:
-		return r.err
+	case <-r.with.ready:
+		return r.with.err
+	case <-late:
+		return context.DeadlineExceeded
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-g.node.life.Done():
+	case <-n.life.Done():
 		return ErrStopped
 	}
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -19,6 +18,7 @@ import (
 	"changewatch.dev/changewatch/internal/replica"
 	"changewatch.dev/changewatch/internal/replica/growing"
 	"changewatch.dev/changewatch/internal/replica/horizon"
+	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/clock"
 	"changewatch.dev/changewatch/internal/server/lead"
@@ -228,26 +228,6 @@ func (m *member) notLeader() error {
 	return link.NotLeader(name)
 }
 
-// fresh waits until the machine has all that was committed before the call, and returns the time of the call.
-func (m *member) fresh(ctx context.Context) (route.Time, error) {
-	asked := m.all.mono()
-	wait, cancel := context.WithTimeout(ctx, quorumWait)
-	defer cancel()
-	switch err := m.group.Read(wait); {
-	case err == nil:
-		if m.read(m.witness); m.all.clock.Doubted() {
-			return 0, errTimeInDoubt
-		}
-		return m.all.clock.Now(asked), nil
-	case errors.Is(err, replica.ErrNotHosted):
-		return 0, query.ErrElsewhere
-	case errors.Is(err, context.DeadlineExceeded):
-		return 0, m.lostOr(unavailable("no current answer: "+noQuorum+", or is still catching up here", m.group.ID()))
-	default:
-		return 0, unavailable("%w", err)
-	}
-}
-
 func (r *replicas) mono() lease.Mono { return r.uptime() - r.upSince }
 
 func (r *replicas) witness(t route.Time) { r.clock.Witness(t) }
@@ -266,33 +246,13 @@ func (r *replicas) probing() bool {
 
 func (r *replicas) Lineage() (uint64, bool) { return r.node.Lineage() }
 
+func (r *replicas) Mixed() bool { return r.node.Version() < roster.FourthVersion }
+
 func (r *replicas) Shards() int { return r.node.Shards() }
 
 func (r *replicas) FirstShards() int { return r.node.FirstShards() }
 
-func (r *replicas) FreshCatalog(ctx context.Context) (route.Time, error) {
-	asked := r.mono()
-	asOf, err := r.catalog.fresh(ctx)
-	if err == nil {
-		r.catalog.horizon.Note(asked)
-	}
-	return asOf, err
-}
-
 func (r *replicas) CatalogAge() time.Duration { return r.mono() - r.catalog.horizon.Moment() }
-
-func (r *replicas) FreshShard(ctx context.Context, index int) (route.Time, error) {
-	s, asked := r.shards.At(index), r.mono()
-	if r.Remote(index) != "" {
-		return 0, query.ErrElsewhere
-	}
-	asOf, err := s.fresh(ctx)
-	if err == nil {
-		s.read(func() { s.horizon.Note(asked, s.state.Now()) })
-		s.freshAt.Store(int64(asOf))
-	}
-	return asOf, err
-}
 
 func (r *replicas) Judged(index int) route.Time {
 	now := r.now()

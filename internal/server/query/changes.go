@@ -44,12 +44,13 @@ func (s *Service) ListChanges(ctx context.Context, req *api.ListChangesRequest) 
 		Labels: req.GetLabels(),
 	}
 	q.Resume, _ = wire.ParsePlace(req.GetPageToken())
-	next, err := a.turnPage(req, a.shardsOf(f.VP), func(page pageQuestion) (int, string, error) {
+	shards := a.shardsOf(f.VP)
+	next, err := a.turnPage(req, shards, a.inTurn(shards, func(page pageQuestion) (int, string, error) {
 		q.Page = page
 		part, err := changesOp.ask(a, page.From.Shard, &q)
 		res.Changes = append(res.Changes, part.GetChanges()...)
 		return len(part.GetChanges()), part.GetNextPageToken(), err
-	})
+	}))
 	if err == nil && req.GetPageToken() == "" {
 		res.Watched, err = a.watchedAndChecked(f, q.Since, q.Until)
 	}
@@ -66,7 +67,7 @@ var changesOp = newOp("changes", func(r *read, q *changesQuestion) (*api.ListCha
 		return nil, err
 	}
 	p := &changesPage{read: r, q: q, dests: dests, from: r.sources(q.Filter), atOnce: 1}
-	next, err := r.walk(q.Filter.VP, q.Page, p.candidates, p.list)
+	next, err := r.walk(q.Filter.VP, q.Page, skipNone, p.candidates, p.list)
 	if p.res.NextPageToken == "" {
 		p.res.NextPageToken = next
 	}

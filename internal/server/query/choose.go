@@ -49,6 +49,11 @@ type choice struct {
 // accounted reports whether the paths have states.
 func (c *choice) accounted() bool { return c.Event != nil || c.Zones != nil }
 
+// unsifted reports whether every path that an index or an account gives for a vantage point is chosen.
+func (c *choice) unsifted() bool {
+	return c.Filter.anyDest() && len(c.Only) == 0 && c.OneIn <= 1 && !c.CutShort && !c.CutOff && c.Own == nil && c.Region == nil
+}
+
 func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
 	c.At, c.OneIn, c.CutShort = instant(req.GetAt()), req.GetOneIn(), a.cutShort
 	c.Own, c.Region, c.CutOff = a.own, a.region, req.GetUnreachable() && req.GetEventId() == 0
@@ -159,7 +164,10 @@ type chooser struct {
 
 func (r *read) chooser(c *choice) (*chooser, error) {
 	dests, err := r.matching(c.Filter)
-	chooser := &chooser{read: r, choice: c, dests: dests, from: r.sources(c.Filter), zones: map[int]*ledger.Account{}}
+	chooser := &chooser{read: r, choice: c, dests: dests, from: r.sources(c.Filter)}
+	if c.Zones != nil {
+		chooser.zones = map[int]*ledger.Account{}
+	}
 	if err == nil && c.Region != nil {
 		err = chooser.enterRegion()
 	}
@@ -216,6 +224,31 @@ func (c *chooser) account(s *shard.State, vp *shard.VantagePoint) (*ledger.Accou
 	return s.Account(l, vp)
 }
 
+// fewHops can be looked up at every vantage point of a shard in one short hold.
+const fewHops = 4
+
+// skip is a skipFunc. Most hops and most events have paths at few vantage points, and choosing none costs ten times as much.
+func (c *chooser) skip(from, end int) (_ int, err error) {
+	indexed := c.Event == nil && c.At == 0 && len(c.Hidden) == 0 && len(c.Through) > 0 && len(c.Through) <= fewHops
+	err = c.hold(func(s *shard.State) (err error) {
+		var l *shard.EventLedger
+		if c.Event != nil {
+			l, err = c.ledger(s)
+		}
+		for ; from < end; from++ {
+			switch vp := s.VPs()[from]; {
+			case !c.from(vp.Name), len(c.Only) > 0 && len(c.Only[vp.Name]) == 0:
+			case c.Event != nil && (l == nil || !l.Closed && l.Account(vp) == nil): // a closed one may have its accounts in rows
+			case indexed && !slices.ContainsFunc(c.Through, func(hop route.Addr) bool { return vp.Routes.Count(hop) > 0 }):
+			default:
+				return err
+			}
+		}
+		return err
+	})
+	return from, err
+}
+
 // choose returns the chosen paths of one vantage point. The caller owns the result.
 func (c *chooser) choose(index int) (*roaring.Bitmap, error) {
 	paths, _, err := c.chooseFrom(index, 0, math.MaxInt)
@@ -233,6 +266,11 @@ func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths 
 		if named = c.named(s, vp); named.Bitmap != nil && named.IsEmpty() || !c.from(vp.Name) {
 			paths = roaring.New()
 			return nil
+		}
+		if c.Event != nil && c.unsifted() && enough <= pathsAtOnce {
+			account, err := c.account(s, vp)
+			paths, rest = firstPaths(account, c.States, first, max(enough, 1))
+			return err
 		}
 		paths, past, err = c.latest(s, vp)
 		return err
@@ -254,7 +292,7 @@ func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths 
 	} else if c.CutOff {
 		return paths, 0, c.keepCutOff(index, paths)
 	} else if past.unsure == nil {
-		return paths, 0, nil
+		return paths, rest, nil
 	}
 	past.unsure = narrow(past.unsure)
 	if rest, err = c.rewind(index, paths, past, enough); err == nil && c.Zones != nil {
@@ -268,6 +306,24 @@ func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths 
 		return nil, 0, err
 	}
 	return narrow(paths), rest, nil
+}
+
+// firstPaths returns up to n of an account's paths in some states, from first on, and the next one or zero.
+func firstPaths(account *ledger.Account, states []ledger.State, first routeset.Dest, n int) (_ *roaring.Bitmap, rest routeset.Dest) {
+	var dests []uint32
+	for state, count := range account.Counts() {
+		if count > 0 && wanted(states, ledger.State(state)) {
+			each := account.Paths(ledger.State(state)).Iterator()
+			each.AdvanceIfNeeded(uint32(first))
+			for taken := 0; taken <= n && each.HasNext(); taken++ {
+				dests = append(dests, each.Next())
+			}
+		}
+	}
+	if slices.Sort(dests); len(dests) > n {
+		dests, rest = dests[:n], routeset.Dest(dests[n])
+	}
+	return roaring.BitmapOf(dests...), rest
 }
 
 // sample keeps the paths whose hash is lowest, so that the sample of a growing set changes little.
@@ -330,7 +386,9 @@ func (c *chooser) latest(s *shard.State, vp *shard.VantagePoint) (paths *roaring
 		for _, hop := range c.Through[1:] {
 			paths.Or(vp.Routes.Through(hop))
 		}
-		addHidden(paths, vp, c.Hidden)
+		if len(c.Hidden) > 0 {
+			addHidden(paths, vp, c.Hidden)
+		}
 		return paths, past, nil
 	case c.At != 0:
 		past.at = c.At

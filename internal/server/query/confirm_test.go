@@ -45,7 +45,7 @@ type withCatalog struct {
 	err  error
 }
 
-func (s withCatalog) FreshCatalog(context.Context) (route.Time, error) { return s.asOf, s.err }
+func (s withCatalog) ConfirmCatalog(context.Context) query.Wait { return query.Settled(s.asOf, s.err) }
 
 func TestAnAnswerIsAsOldAsItsCatalogAndRefusedWithoutOne(t *testing.T) {
 	w := newWorld(t)

@@ -8,10 +8,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
+	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -21,11 +25,14 @@ type distant struct {
 	confirmed *atomic.Int64
 }
 
-func (d distant) FreshShard(ctx context.Context, _ int) (route.Time, error) {
+func (d distant) ConfirmShard(ctx context.Context, _ int) query.Wait {
 	asked := d.Now()
 	d.confirmed.Add(1)
-	time.Sleep(20 * time.Millisecond)
-	return asked, ctx.Err()
+	due := time.Now().Add(20 * time.Millisecond)
+	return func() (route.Time, error) {
+		time.Sleep(time.Until(due))
+		return asked, ctx.Err()
+	}
 }
 
 func TestAPageFromFewShardsWaitsForOneConfirmation(t *testing.T) {
@@ -89,4 +96,63 @@ func TestThePathsOpenEventsAreFoundWithoutWaitingBehindLongAnswers(t *testing.T)
 			t.Errorf("got %v and %v", res.GetEvents(), err)
 		}
 	})
+}
+
+// farOff holds no shard, and its catalog takes as long to confirm as a call to another server takes. Until then it shows old.
+type farOff struct {
+	elsewhere
+	old *catalog.State
+	due time.Time
+}
+
+func (f farOff) ConfirmCatalog(context.Context) query.Wait {
+	due := time.Now().Add(20 * time.Millisecond)
+	return func() (route.Time, error) {
+		time.Sleep(time.Until(due))
+		return f.Now(), nil
+	}
+}
+
+func (f farOff) Catalog(read func(*catalog.State)) {
+	if time.Now().Before(f.due) {
+		read(f.old)
+	} else {
+		read(f.Cat)
+	}
+}
+
+func (f farOff) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
+	time.Sleep(20 * time.Millisecond)
+	return f.elsewhere.Forward(ctx, call)
+}
+
+func TestShardsAreAskedAboutAnEventWhileTheCatalogIsConfirmed(t *testing.T) {
+	w, old := newWorld(t), newWorld(t)
+	e := w.westFails()
+	old.westFails()
+	ask := func(round, paths uint32, took time.Duration) {
+		for name, read := range map[string]func(*query.Service) (uint32, uint32){
+			"count": func(s *query.Service) (uint32, uint32) {
+				res := must(s.GetEvent(context.Background(), &api.GetEventRequest{Id: uint64(e.ID)}))
+				return res.GetEvent().GetRound(), res.GetEvent().GetTally().GetTotal()
+			},
+			"page": func(s *query.Service) (uint32, uint32) {
+				res := must(s.ListPaths(context.Background(), &api.ListPathsRequest{EventId: uint64(e.ID), PageSize: 2000}))
+				return res.GetRound(), uint32(len(res.GetPaths()))
+			},
+		} {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now()
+				gotRound, gotPaths := read(query.New(farOff{elsewhere{w.still(), w.still()}, old.cat, began.Add(20 * time.Millisecond)}))
+				if gotRound != round || gotPaths != paths || name == "count" && time.Since(began) != took {
+					t.Errorf("%s: round %d has %d paths after %v", name, gotRound, gotPaths, time.Since(began))
+				}
+			})
+		}
+	}
+	ask(1, 1000, 20*time.Millisecond)
+	w.undo(e)
+	w.pass(time.Minute)
+	w.move(w.sight(via(west, 0), via(bypass, 0), e.ID), 0, ledger.InferredChanged, roaring.BitmapOf(2, 4))
+	ask(2, 2, 40*time.Millisecond)
 }

@@ -78,6 +78,11 @@ func (q *countQuestion) answer(r *read) (*api.CountPathsResponse, error) {
 		})
 	}
 	for vp := lo; vp < hi; vp++ {
+		if !q.Sets {
+			if vp, err = c.skip(vp, hi); vp == hi || err != nil {
+				return res, err
+			}
+		}
 		sets, err := c.byState(vp)
 		if err != nil {
 			return nil, err

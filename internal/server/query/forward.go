@@ -2,9 +2,8 @@ package query
 
 import (
 	"context"
-	"errors"
-
-	"golang.org/x/sync/errgroup"
+	"math/rand/v2"
+	"slices"
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/admit"
@@ -20,8 +19,9 @@ type Call struct {
 
 // Part is one shard's question, or its answer.
 type Part struct {
-	Shard int    `cbor:"1,keyasint"`
-	Body  []byte `cbor:"2,keyasint"`
+	Shard int `cbor:"1,keyasint"`
+	// Body is empty in a question that is the same as the one before. Release 0.5.0 does not take that.
+	Body []byte `cbor:"2,keyasint"`
 	// AsOf is set in an answer, unless the server does not hold that shard.
 	AsOf route.Time `cbor:"3,keyasint,omitempty"`
 }
@@ -31,63 +31,126 @@ type Reply struct {
 	Parts []Part `cbor:"1,keyasint"`
 }
 
-// forwarded holds every op by name, with its messages encoded.
-var forwarded = map[string]func(*read, []byte) ([]byte, error){}
+// forwarded holds every op by name.
+var forwarded = map[string]func(*answer, *Call) (*Reply, error){}
 
 // Answer answers a call that another server forwarded.
 func (s *Service) Answer(ctx context.Context, call *Call) (*Reply, error) {
-	run, reply := forwarded[call.Op], &Reply{Parts: make([]Part, len(call.Parts))}
-	a := s.begin(ctx)
-	var group errgroup.Group
-	for i, part := range call.Parts {
-		group.Go(func() error {
-			if run == nil || part.Shard < 0 {
-				return invalid("this server knows no question %q for shard %d", call.Op, part.Shard)
-			} else if part.Shard >= s.store.Shards() { // as after a start with an empty or old disk
-				return ErrElsewhere
-			}
-			r, err := a.read(part.Shard)
-			if err == nil {
-				part.Body, err = run(r, part.Body)
-			}
-			if err == nil {
-				reply.Parts[i] = Part{Shard: part.Shard, Body: part.Body, AsOf: a.age()}
-			} else if i > 0 && errors.Is(err, ErrElsewhere) {
-				return nil
-			}
-			return err
-		})
+	serve := forwarded[call.Op]
+	if serve == nil || len(call.Parts) == 0 || slices.ContainsFunc(call.Parts, func(p Part) bool { return p.Shard < 0 }) {
+		return nil, invalid("this server knows no question %q for those shards", call.Op)
 	}
-	return reply, group.Wait()
+	return serve(s.begin(ctx), call)
 }
 
-// forward asks shards at another server. Those that the first one's server lacks go in a further call.
-func (o op[Req, Res]) forward(a *answer, to string, shards []int, req func(index int) *Req) ([]*Res, error) {
+func (o op[Req, Res]) serve(a *answer, call *Call) (*Reply, error) {
+	var req *Req
+	shards, asked := make([]int, 0, len(call.Parts)), make(map[int]*Req, len(call.Parts))
+	for _, part := range call.Parts {
+		if req == nil || len(part.Body) > 0 {
+			req = new(Req)
+			if err := decode(part.Body, req); err != nil {
+				return nil, err
+			}
+		}
+		if part.Shard < a.store.Shards() { // it may have fewer, after a start with an empty or old disk
+			shards, asked[part.Shard] = append(shards, part.Shard), req
+		}
+	}
+	parts, _, err := o.askHere(a, shards, func(index int) *Req { return asked[index] })
+	if err != nil {
+		return nil, err
+	} else if parts[call.Parts[0].Shard] == nil {
+		return nil, ErrElsewhere
+	}
+	reply, asOf := &Reply{Parts: make([]Part, len(call.Parts))}, a.age()
+	for i, part := range call.Parts {
+		if res := parts[part.Shard]; res != nil && err == nil {
+			reply.Parts[i] = Part{Shard: part.Shard, AsOf: asOf}
+			reply.Parts[i].Body, err = encode(res)
+		}
+	}
+	return reply, err
+}
+
+// byServer divides shards among few servers, each of which leads the first of its own. It takes them in any order, which spreads the work.
+func (a *answer) byServer(shards []int) (here []int, elsewhere [][]int) {
+	var servers []string
+	for _, place := range a.anyOrder(len(shards)) {
+		index := shards[place]
+		leader := a.store.Remote(index)
+		if leader == "" {
+			here = append(here, index)
+		} else if i := slices.IndexFunc(servers, func(s string) bool { return s == leader || a.store.HeldBy(s, index) }); i >= 0 {
+			elsewhere[i] = append(elsewhere[i], index)
+		} else {
+			servers, elsewhere = append(servers, leader), append(elsewhere, []int{index})
+		}
+	}
+	return here, elsewhere
+}
+
+func (a *answer) anyOrder(n int) []int {
+	return rand.New(rand.NewPCG(uint64(a.store.Now()), 1)).Perm(n)
+}
+
+// forwardToAny is forward to the first shard's leader. But every list begins with the same shard, so one that is asked alone
+// is asked at any of its holders. That must lead another shard, which shows it to be alive.
+func (o op[Req, Res]) forwardToAny(a *answer, shards []int, req func(index int) *Req) (map[int]*Res, error) {
+	if q, ok := any(req(shards[0])).(brief); ok && q.brief() && len(shards) == 1 && a.unlocated == nil {
+		if server := a.anyHolder(shards[0]); server != a.store.Remote(shards[0]) {
+			ctx, cancel := context.WithTimeout(a.ctx, helpWait)
+			defer cancel()
+			if parts, err := o.exchange(ctx, a, server, shards, req); err == nil {
+				return parts, a.confirmAside()
+			}
+		}
+	}
+	return o.forward(a, "", shards, req)
+}
+
+func (a *answer) anyHolder(index int) string {
+	for _, other := range a.anyOrder(a.store.Shards()) {
+		if leader := a.store.Remote(other); leader != "" && a.store.HeldBy(leader, index) {
+			return leader
+		}
+	}
+	return a.store.Remote(index)
+}
+
+// forward asks shards at another server, and returns their answers by shard.
+func (o op[Req, Res]) forward(a *answer, to string, shards []int, req func(index int) *Req) (map[int]*Res, error) {
 	if a.unlocated != nil {
 		return nil, a.unlocated
 	}
-	call, place := &Call{Op: o.name, To: to}, map[int]int{}
-	for i, index := range shards {
-		body, err := encode(req(index))
+	parts, err := o.exchange(a.ctx, a, to, shards, req)
+	if err != nil {
+		return nil, err
+	}
+	// What comes back is put together, and has names added, from the catalog here.
+	return parts, a.confirmAside()
+}
+
+// exchange makes forward's calls. The shards that the first one's server lacks go in a further one.
+func (o op[Req, Res]) exchange(ctx context.Context, a *answer, to string, shards []int, req func(index int) *Req) (map[int]*Res, error) {
+	a.beginCatalog()
+	answers := make(map[int]*Res, len(shards))
+	for ; len(shards) > 0; to = "" {
+		call, err := o.call(to, shards, req, a.store.Mixed())
+		var reply *Reply
+		if err == nil {
+			err = admit.Aside(a.ctx, func() (err error) {
+				reply, err = a.store.Forward(ctx, call)
+				return err
+			})
+		}
 		if err != nil {
 			return nil, err
 		}
-		call.Parts, place[index] = append(call.Parts, Part{Shard: index, Body: body}), i
-	}
-	// What comes back is put together, and has names added, from the catalog here.
-	answers, confirmed := make([]*Res, len(shards)), a.confirmCatalog()
-	for len(call.Parts) > 0 {
-		var reply *Reply
-		if err := admit.Aside(a.ctx, func() (err error) {
-			reply, err = a.store.Forward(a.ctx, call)
-			return err
-		}); err != nil {
-			return nil, err
-		}
-		left := &Call{Op: o.name}
+		shards = nil
 		for i, part := range reply.Parts {
 			if i > 0 && part.AsOf == 0 {
-				left.Parts = append(left.Parts, call.Parts[i])
+				shards = append(shards, call.Parts[i].Shard)
 				continue
 			}
 			res := new(Res)
@@ -95,9 +158,25 @@ func (o op[Req, Res]) forward(a *answer, to string, shards []int, req func(index
 				return nil, err
 			}
 			a.drawsOn(part.AsOf)
-			answers[place[part.Shard]] = res
+			answers[part.Shard] = res
 		}
-		call = left
 	}
-	return answers, confirmed()
+	return answers, nil
+}
+
+// call encodes a question once for all the shards in a row that it is put to, and unless told to repeat it, sends it once.
+func (o op[Req, Res]) call(to string, shards []int, req func(index int) *Req, repeat bool) (call *Call, err error) {
+	call = &Call{Op: o.name, To: to, Parts: make([]Part, len(shards))}
+	var last *Req
+	var body []byte
+	for i, index := range shards {
+		q := req(index)
+		if q != last && err == nil {
+			body, err = encode(q)
+		} else if !repeat {
+			body = nil
+		}
+		call.Parts[i], last = Part{Shard: index, Body: body}, q
+	}
+	return call, err
 }

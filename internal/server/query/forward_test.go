@@ -2,8 +2,11 @@ package query_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,11 +31,11 @@ type member struct {
 	misled bool
 }
 
-func (m member) FreshShard(ctx context.Context, index int) (route.Time, error) {
+func (m member) ConfirmShard(ctx context.Context, index int) query.Wait {
 	if index%servers != m.number {
-		return 0, query.ErrElsewhere
+		return query.Settled(0, query.ErrElsewhere)
 	}
-	return m.Still.FreshShard(ctx, index)
+	return m.Still.ConfirmShard(ctx, index)
 }
 
 func (m member) Remote(index int) string {
@@ -143,11 +146,11 @@ func (m tripled) Remote(index int) string {
 	return strconv.Itoa(index % 12)
 }
 
-func (m tripled) FreshShard(ctx context.Context, index int) (route.Time, error) {
+func (m tripled) ConfirmShard(ctx context.Context, index int) query.Wait {
 	if m.Remote(index) != "" {
-		return 0, query.ErrElsewhere
+		return query.Settled(0, query.ErrElsewhere)
 	}
-	return m.Still.FreshShard(ctx, index)
+	return m.Still.ConfirmShard(ctx, index)
 }
 
 func (m tripled) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
@@ -168,4 +171,119 @@ func TestServersThatHoldTheSameShardsShareOneCallInTurn(t *testing.T) {
 			t.Errorf("for %d counts, three servers had %d, %d and %d calls", counts, a, b, c)
 		}
 	}
+}
+
+// counted counts the shards that it confirms, and the bytes of the questions that it passes on.
+type counted struct {
+	member
+	mixed            bool
+	confirmed, bytes *atomic.Int64
+}
+
+func (c counted) Mixed() bool { return c.mixed }
+
+func (c counted) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
+	for _, part := range call.Parts {
+		if c.bytes.Add(int64(len(part.Body))); c.mixed && len(part.Body) == 0 {
+			return nil, errors.New("release 0.5.0 needs a question for each shard")
+		}
+	}
+	c.confirmed.Add(int64(len(call.Parts)))
+	return c.member.Forward(ctx, call)
+}
+
+func TestAQuestionIsSentOnceUnlessAServerMayBeOld(t *testing.T) {
+	var sent [2]int64
+	for i, mixed := range []bool{false, true} {
+		c := counted{member{Still: uneven(), calls: new(atomic.Int64)}, mixed, new(atomic.Int64), new(atomic.Int64)}
+		want(t, "paths", must(query.New(c).CountPaths(t.Context(), &api.ListPathsRequest{Through: west.String()})).GetPaths(), 939)
+		sent[i] = c.bytes.Load()
+	}
+	want(t, "bytes to old servers", sent[1], sent[0]*manyShards/servers)
+}
+
+func TestAFirstPageThatIsAskedForAgainTakesOneCallToEachServer(t *testing.T) {
+	c := counted{member{Still: uneven(), calls: new(atomic.Int64)}, false, new(atomic.Int64), new(atomic.Int64)}
+	s, req := query.New(c), &api.ListPathsRequest{Through: west.String(), PageSize: 20}
+	first := must(s.ListPaths(t.Context(), req))
+	c.calls.Store(0)
+	c.confirmed.Store(0)
+	if again := must(s.ListPaths(t.Context(), req)); !proto.Equal(again, first) || c.calls.Load() != servers-1 || c.confirmed.Load() != 4 {
+		t.Errorf("%d calls to %d shards gave\n%v\nwant\n%v", c.calls.Load(), c.confirmed.Load(), again, first)
+	}
+}
+
+// The plain way to make a page is to list each vantage point by itself.
+func TestPagesAreRightWhileTheirPathsComeAndGo(t *testing.T) {
+	rng, still := rand.New(rand.NewPCG(1, 2)), query.Still{Cat: catalog.New(), Clock: func() route.Time { return start }}
+	var rows []*shard.MemRows
+	for range manyShards {
+		state, mem := shard.NewInMemory()
+		still.States, rows = append(still.States, state), append(rows, mem)
+	}
+	s, crossing := query.New(member{Still: still, calls: new(atomic.Int64)}), [manyShards][2]int{}
+	for step := range 300 {
+		index, vp, e := rng.IntN(manyShards), rng.IntN(2), shard.Entry{Now: start}
+		crossing[index][vp] = []int{0, 0, 0, 1, 3, 10, 280}[rng.IntN(7)]
+		for i := range 2 * 280 {
+			core := east
+			if i%280 < crossing[index][i/280] {
+				core = west
+			}
+			trace := route.Trace{Route: via(core, i%280), At: start.Add(-time.Hour) + route.Time(step)}
+			e.Records = append(e.Records, route.Record{VP: vpName(2*index + i/280), Dest: dest(i % 280), Trace: trace, OwnFlow: true})
+		}
+		still.States[index].Do(&e, rows[index])
+		var all []string
+		for i := range 2 * manyShards {
+			for d := range crossing[i/2][i%2] {
+				all = append(all, fmt.Sprint(vpName(i), dest(d)))
+			}
+		}
+		for _, size := range []int{4, 25, 300} {
+			req, listed := &api.ListPathsRequest{Through: west.String(), PageSize: uint32(size)}, 0
+			for page := 0; page < 2 && (page == 0 || req.PageToken != ""); page++ {
+				res := must(s.ListPaths(t.Context(), req))
+				var got []string
+				for _, p := range res.GetPaths() {
+					got = append(got, p.GetVantagePoint()+p.GetDestination())
+				}
+				want(t, fmt.Sprint("step ", step, ", size ", size), strings.ReplaceAll(fmt.Sprint(got), " ", ""), strings.ReplaceAll(fmt.Sprint(all[listed:min(listed+size, len(all))]), " ", ""))
+				if req.PageToken, listed = res.GetNextPageToken(), listed+len(got); req.PageToken == "" {
+					want(t, "paths before the end", listed, len(all))
+				}
+			}
+		}
+	}
+}
+
+func TestFirstPagesGoToEveryHolderOfTheFirstShardThatAnswers(t *testing.T) {
+	m := tripled{Still: uneven(), number: 5, calls: new([12]atomic.Int64)}
+	const pages = 150
+	for moment := range route.Time(pages) {
+		m.Clock = func() route.Time { return start + moment }
+		page := must(query.New(addressed{m, "2"}).ListPaths(t.Context(), &api.ListPathsRequest{Through: bypass.String(), PageSize: 1}))
+		want(t, "paths", len(page.GetPaths()), 1)
+	}
+	if a, b := m.calls[0].Load(), m.calls[1].Load(); a+b != pages || b < pages/5 {
+		t.Errorf("for %d pages, two servers had %d and %d calls", pages, a, b)
+	}
+}
+
+// addressed sends a call to the server that it names, of which one is down.
+type addressed struct {
+	tripled
+	down string
+}
+
+func (m addressed) Forward(ctx context.Context, call *query.Call) (*query.Reply, error) {
+	switch call.To {
+	case "":
+		return m.tripled.Forward(ctx, call)
+	case m.down:
+		return nil, errors.New("connection refused")
+	}
+	m.number = must(strconv.Atoi(call.To))
+	m.calls[m.number].Add(1)
+	return query.New(m).Answer(ctx, call)
 }

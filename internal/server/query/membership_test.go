@@ -175,9 +175,9 @@ type interrupted struct {
 	meanwhile func()
 }
 
-func (s interrupted) FreshShard(ctx context.Context, index int) (route.Time, error) {
+func (s interrupted) ConfirmShard(ctx context.Context, index int) query.Wait {
 	s.meanwhile()
-	return s.Still.FreshShard(ctx, index)
+	return s.Still.ConfirmShard(ctx, index)
 }
 
 func TestAnUpdateIsNotCalledWholeIfTheEventHappenedAgainMeanwhile(t *testing.T) {
@@ -205,9 +205,9 @@ type lagging struct {
 	fresh *atomic.Bool
 }
 
-func (s lagging) FreshCatalog(ctx context.Context) (route.Time, error) {
+func (s lagging) ConfirmCatalog(ctx context.Context) query.Wait {
 	s.fresh.Store(true)
-	return s.Still.FreshCatalog(ctx)
+	return s.Still.ConfirmCatalog(ctx)
 }
 
 func (s lagging) Catalog(read func(*catalog.State)) {

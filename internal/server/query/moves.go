@@ -170,7 +170,8 @@ func (a *answer) draftPages(req *api.ListPathsRequest) (drafts []*draft, err err
 	}
 	last, size := &draft{}, int(req.GetPageSize())
 	drafts = append(drafts, last)
-	next, err := a.turnPage(req, a.shardsOf(q.Choice.Filter.VP), func(page pageQuestion) (n int, next string, err error) {
+	shards := a.shardsOf(q.Choice.Filter.VP)
+	next, err := a.turnPage(req, shards, a.inTurn(shards, func(page pageQuestion) (n int, next string, err error) {
 		index, asked := page.From.Shard, q
 		asked.Page = pageQuestion{page.From, page.Size * pagesPicked}
 		part, err := pickOp.ask(a, index, &asked)
@@ -189,7 +190,7 @@ func (a *answer) draftPages(req *api.ListPathsRequest) (drafts []*draft, err err
 			n += len(b.Dests)
 		}
 		return (n + pagesPicked - 1) / pagesPicked, part.Next, nil
-	})
+	}))
 	last.Next = next
 	for _, d := range drafts {
 		d.q, d.asOf = q, a.age()
@@ -209,7 +210,7 @@ func (m *movesStream) write(ctx context.Context, d *draft, server string) (faile
 		defer cancel()
 		pages, err := writeOp.forward(m.begin(wait), server, []int{d.shard}, func(int) *writeQuestion { return q })
 		if err == nil {
-			d.page = pages[0]
+			d.page = pages[d.shard]
 			return false
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"changewatch.dev/changewatch/api"
-	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -18,11 +17,11 @@ type oneDown struct {
 	down int
 }
 
-func (s oneDown) FreshShard(ctx context.Context, index int) (route.Time, error) {
+func (s oneDown) ConfirmShard(ctx context.Context, index int) query.Wait {
 	if index == s.down {
-		return 0, errors.New("no quorum")
+		return query.Settled(0, errors.New("no quorum"))
 	}
-	return s.Still.FreshShard(ctx, index)
+	return s.Still.ConfirmShard(ctx, index)
 }
 
 func TestASilentShardCanBeOmitted(t *testing.T) {

@@ -64,15 +64,12 @@ func (a *answer) turnPage(req pageRequest, shards []int, fill func(pageQuestion)
 	if first < 0 || from.VP < 0 {
 		return "", errToken
 	}
-	for i, index := range shards[first:] {
+	for _, index := range shards[first:] {
 		if index != from.Shard {
 			from = position{Shard: index}
 		}
 		if size <= 0 {
 			return token(from), nil
-		}
-		if i == 1 {
-			a.warm(shards[first+1:])
 		}
 		n, next, err := fill(pageQuestion{from, size})
 		if next != "" || err != nil {
@@ -81,6 +78,17 @@ func (a *answer) turnPage(req pageRequest, shards []int, fill func(pageQuestion)
 		size -= n
 	}
 	return "", nil
+}
+
+// inTurn is a fill for turnPage that asks one shard at a time. If the first does not fill the page, the rest are confirmed together.
+func (a *answer) inTurn(shards []int, fill func(pageQuestion) (int, string, error)) func(pageQuestion) (int, string, error) {
+	asked := 0
+	return func(page pageQuestion) (int, string, error) {
+		if asked++; asked == 2 {
+			a.warm(shards[slices.Index(shards, page.From.Shard):])
+		}
+		return fill(page)
+	}
 }
 
 func (a *answer) positionOf(token string, firstShard int) (position, error) {
@@ -128,9 +136,14 @@ type batch struct {
 // chooseFunc picks a vantage point's paths from first on. It may stop once it has enough, and then returns where, which is never zero.
 type chooseFunc func(vp int, first routeset.Dest, enough int) (paths *roaring.Bitmap, rest routeset.Dest, err error)
 
+// skipFunc returns the first vantage point from one on that may have chosen paths, or end.
+type skipFunc func(from, end int) (int, error)
+
+func skipNone(from, _ int) (int, error) { return from, nil }
+
 // walk goes through a shard's paths for one page. take is given the chosen ones in batches, and says how many items each makes.
 // It returns a token unless it came to the shard's end.
-func (r *read) walk(only route.VP, page pageQuestion, choose chooseFunc, take func(batch) (int, error)) (string, error) {
+func (r *read) walk(only route.VP, page pageQuestion, skip skipFunc, choose chooseFunc, take func(batch) (int, error)) (string, error) {
 	lo, hi, err := r.vantagePoints(only)
 	if err != nil {
 		return "", err
@@ -140,6 +153,9 @@ func (r *read) walk(only route.VP, page pageQuestion, choose chooseFunc, take fu
 		return room <= 0 || scanned >= mostScanned || r.store.Now().Sub(since) > time.Second/4
 	}
 	for vp := max(lo, page.From.VP); vp < hi; vp++ {
+		if vp, err = skip(vp, hi); vp == hi || err != nil {
+			return "", err
+		}
 		var first routeset.Dest
 		if vp == page.From.VP {
 			first = page.From.Dest

@@ -27,8 +27,23 @@ type pathsQuestion struct {
 	Unreachable, Bare bool
 	Page              pageQuestion
 	// Whole asks for no paths unless the page holds all that the shard has.
-	Whole  bool
+	Whole bool
+	// Room, if set with that, is how many paths will do from all the shards that are asked. A server asks its own in order,
+	// counts what they had in found, and spares the rest.
+	Room   int `cbor:",omitempty"`
+	found  int
 	Labels bool
+}
+
+// spared is the token of a shard that was not asked after all.
+const spared = "-"
+
+func (*pathsQuestion) brief() bool { return true }
+
+// short reports whether a shard makes its whole part in no more time than a long answer takes for one step.
+func (q *pathsQuestion) short() bool {
+	c := &q.Choice
+	return q.Page.Size < pathsAtOnce && !q.Details && c.unsifted() && c.At == 0 && c.Zones == nil && c.ExposedBy == nil && (c.Event == nil || c.Event.Status.Live())
 }
 
 func (a *answer) parsePaths(req *api.ListPathsRequest) (pathsQuestion, error) {
@@ -51,24 +66,28 @@ func (s *Service) readPaths(ctx context.Context, req *api.ListPathsRequest) (*ap
 }
 
 func (s *Service) tryPaths(ctx context.Context, req *api.ListPathsRequest) (*api.ListPathsResponse, error) {
-	a, res := s.begin(ctx), &api.ListPathsResponse{}
-	shards := a.shardsOf(route.VP(req.GetFilter().GetVantagePoint()))
+	a := s.begin(ctx)
+	a.hasty = req.GetEventId() != 0
+	res, err := a.pageOfPaths(req)
+	if right, failed := a.guessedRight(); failed != nil {
+		return nil, failed
+	} else if !right {
+		return s.begin(ctx).pageOfPaths(req)
+	}
+	return res, err
+}
+
+func (a *answer) pageOfPaths(req *api.ListPathsRequest) (_ *api.ListPathsResponse, err error) {
+	res, shards := &api.ListPathsResponse{}, a.shardsOf(route.VP(req.GetFilter().GetVantagePoint()))
 	if len(shards) == 0 { // all are omitted
 		return res, nil
 	}
-	switch {
-	case req.GetPageToken() != "":
-	case len(shards) <= fewShards: // one shard seldom fills a page, and their confirmations share packets
-		a.warm(shards)
-	case req.GetEventId() != 0:
-		a.warm(shards[:1]) // while the catalog is asked for the event
-	}
-	q, err := a.parsePaths(req)
-	if err != nil {
+	scout := a.newScout(req, shards)
+	q := &scout.q
+	if *q, err = a.parsePaths(req); err != nil {
 		return nil, err
 	}
-	q.Choice.Edition = s.editionFor(shards)
-	scout := &scout{answer: a, shards: shards, q: q}
+	q.Choice.Edition = a.editionFor(shards)
 	next, err := a.turnPage(req, shards, func(page pageQuestion) (int, string, error) {
 		part, err := scout.ask(page)
 		wire.AppendPage(res, part)
@@ -80,8 +99,9 @@ func (s *Service) tryPaths(ctx context.Context, req *api.ListPathsRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	if err := s.seal(ctx, res, &q.Choice, next); connect.CodeOf(err) == connect.CodeNotFound && req.GetPageToken() == "" {
-		return s.readPaths(ctx, req) // nothing has been sent, so the merge can be followed
+	scout.remember()
+	if err := a.seal(a.ctx, res, &q.Choice, next); connect.CodeOf(err) == connect.CodeNotFound && req.GetPageToken() == "" {
+		return a.readPaths(a.ctx, req) // nothing has been sent, so the merge can be followed
 	} else if err != nil {
 		return nil, err
 	}
@@ -92,7 +112,16 @@ func (s *Service) tryPaths(ctx context.Context, req *api.ListPathsRequest) (*api
 }
 
 var pathsOp = newOp("paths", func(r *read, q *pathsQuestion) (*api.ListPathsResponse, error) {
-	return untorn(r, &q.Choice, q.answer)
+	if q.Room == 0 {
+		return untorn(r, &q.Choice, q.answer)
+	} else if q.found >= q.Room {
+		return &api.ListPathsResponse{NextPageToken: spared}, nil
+	}
+	res, err := untorn(r, &q.Choice, q.answer)
+	if q.found += len(res.GetPaths()); res.GetNextPageToken() != "" {
+		q.found += q.Page.Size
+	}
+	return res, err
 })
 
 // answer first picks a page's paths, which is quick, and then has them written out side by side.
@@ -100,6 +129,8 @@ func (q *pathsQuestion) answer(r *read) (*api.ListPathsResponse, error) {
 	if r.held != nil {
 		q = new(*q)
 		q.Page.Size = min(q.Page.Size, pathsAtOnce)
+	} else if q.short() {
+		defer r.inOneTurn()()
 	}
 	c, err := r.chooser(&q.Choice)
 	if err != nil {
@@ -128,7 +159,7 @@ func (c *chooser) pick(q *pathsQuestion) (p *picked, err error) {
 	if c.Event != nil && q.Routes {
 		atOnce = movesAtOnce
 	}
-	p.Next, err = c.walk(c.Filter.VP, q.Page, c.chooseFrom, func(b batch) (int, error) {
+	p.Next, err = c.walk(c.Filter.VP, q.Page, c.skip, c.chooseFrom, func(b batch) (int, error) {
 		for dests := range slices.Chunk(b.Dests, atOnce) {
 			p.Batches = append(p.Batches, batch{VP: b.VP, Dests: dests})
 		}

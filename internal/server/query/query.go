@@ -35,10 +35,11 @@ type Store interface {
 	// Judged is the time against which to judge how lately a shard that is being held has heard of something.
 	// It is later than Now where the clock may have missed some time.
 	Judged(index int) route.Time
-	// FreshCatalog and FreshShard wait until the replica has all that was committed before the call,
-	// and return a time at which that was so.
-	FreshCatalog(ctx context.Context) (route.Time, error)
-	FreshShard(ctx context.Context, index int) (route.Time, error)
+	// Mixed reports whether some server may be of release 0.5.0.
+	Mixed() bool
+	// ConfirmCatalog and ConfirmShard start bringing a replica up to date, and return at once.
+	ConfirmCatalog(ctx context.Context) Wait
+	ConfirmShard(ctx context.Context, index int) Wait
 	// CatalogAge is how long ago the replica of the catalog was last known to be up to date.
 	CatalogAge() time.Duration
 	// LostAt returns when a shard last went on from an old copy or none, or zero. The shard need not be held here.
@@ -56,6 +57,15 @@ type Store interface {
 	Forward(ctx context.Context, call *Call) (*Reply, error)
 }
 
+// Wait returns once a replica has all that was committed before its confirmation began, with a time at which that was so.
+// Any goroutine may call it, any number of times.
+type Wait func() (route.Time, error)
+
+// Settled is a Wait that is over.
+func Settled(asOf route.Time, err error) Wait {
+	return func() (route.Time, error) { return asOf, err }
+}
+
 // Service has the reading methods of the public API. It is safe for concurrent use.
 type Service struct {
 	// Places must be set before events are listed by their place.
@@ -68,6 +78,7 @@ type Service struct {
 	matches     *matchCache
 	listed      *listIndexes
 	counts      *sharedCounts
+	extents     *extents
 	// omitted are the shards that answers do without.
 	omitted []int
 	// Sieve, if set, may return a test of which of a round's paths are unreachable. Otherwise their new routes decide.
@@ -82,7 +93,7 @@ type Service struct {
 // New returns a Service that reads from store.
 func New(store Store) *Service {
 	return &Service{
-		store: store, matches: newMatchCache(), listed: &listIndexes{}, counts: newSharedCounts(),
+		store: store, matches: newMatchCache(), listed: &listIndexes{}, counts: newSharedCounts(), extents: newExtents(),
 		updateBytes: updateBytes, slots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
@@ -109,11 +120,14 @@ func (s Still) Judged(int) route.Time { return s.Clock() }
 // LostAt implements Store.
 func (Still) LostAt(int) route.Time { return 0 }
 
-// FreshCatalog implements Store.
-func (s Still) FreshCatalog(context.Context) (route.Time, error) { return s.Clock(), nil }
+// Mixed implements Store.
+func (Still) Mixed() bool { return false }
 
-// FreshShard implements Store.
-func (s Still) FreshShard(context.Context, int) (route.Time, error) { return s.Clock(), nil }
+// ConfirmCatalog implements Store.
+func (s Still) ConfirmCatalog(context.Context) Wait { return Settled(s.Clock(), nil) }
+
+// ConfirmShard implements Store.
+func (s Still) ConfirmShard(context.Context, int) Wait { return Settled(s.Clock(), nil) }
 
 // CatalogAge implements Store.
 func (s Still) CatalogAge() time.Duration { return 0 }

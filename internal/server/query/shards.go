@@ -30,7 +30,7 @@ func (a *answer) shardOf(vp route.VP) int {
 	if index, placed := a.placement().Shards[vp]; placed {
 		return index
 	}
-	a.unlocated = a.confirmCatalog()()
+	a.unlocated = a.confirmCatalog()
 	return a.ShardOf(vp)
 }
 

@@ -29,9 +29,9 @@ func (s *outgrown) Shards() int {
 	return 1
 }
 
-func (s *outgrown) FreshCatalog(ctx context.Context) (route.Time, error) {
+func (s *outgrown) ConfirmCatalog(ctx context.Context) query.Wait {
 	s.fresh.Store(true)
-	return s.Still.FreshCatalog(ctx)
+	return s.Still.ConfirmCatalog(ctx)
 }
 
 func (s *outgrown) Catalog(read func(*catalog.State)) {

@@ -47,7 +47,7 @@ func (a *answer) sharesCounts(e *event.Event, f filter) bool {
 	return !e.Counted() && f.empty() && len(a.omitted) == 0 && a.countShards() > fewShards
 }
 
-// sharedSums is sums for one such event. The catalog must have been confirmed.
+// sharedSums is sums for one such event. It needs nothing of the catalog, which the reader must confirm.
 func (a *answer) sharedSums(events []*event.Event, _ filter) ([]tally, error) {
 	key, all := countKey{roundOf(events[0]), a.countShards()}, a.counts
 	for a.ctx.Err() == nil {
@@ -98,8 +98,8 @@ func (a *answer) countForAll(events []*event.Event, key countKey, c, before *sha
 	if err != nil {
 		return err
 	}
-	// Its age must not be that of this reader's catalog, which the others have confirmed since.
-	own := &answer{Service: a.Service, ctx: a.ctx, counted: key.shards, confirming: func() error { return nil }}
+	// Its age must not be that of this reader's catalog, which the others confirm for themselves.
+	own := &answer{Service: a.Service, ctx: a.ctx, counted: key.shards, confirmed: true}
 	var sums []tally
 	if sums, c.err = own.gather(events, filter{}); c.err == nil {
 		c.sum, c.asOf = sums[0], own.age()

@@ -82,6 +82,8 @@ type tallyQuestion struct {
 	Filter filter
 }
 
+func (q *tallyQuestion) brief() bool { return q.Filter.empty() && len(q.Rounds) <= talliesAtOnce }
+
 // oldestTotals is the age at which the totals in the catalog no longer tell a watcher which counts have moved, and the shards are asked.
 const oldestTotals = 2 * time.Second
 

@@ -82,7 +82,9 @@ func untorn[Res any](r *read, c *choice, answer func(*read) (*Res, error)) (res 
 	}
 	for range editPolls {
 		if tried {
-			err = r.step(func(s *shard.State) error { return attempt(&read{r.Service, r.ctx, r.index, s}) })
+			err = r.step(func(s *shard.State) error {
+				return attempt(&read{Service: r.Service, ctx: r.ctx, index: r.index, held: s})
+			})
 		} else {
 			err = attempt(r)
 		}
@@ -92,11 +94,11 @@ func untorn[Res any](r *read, c *choice, answer func(*read) (*Res, error)) (res 
 		case err != nil || whole:
 			return res, err
 		case before.shard > before.catalog:
-			_, err = r.store.FreshCatalog(r.ctx)
+			_, err = r.store.ConfirmCatalog(r.ctx)()
 			confirmed = before.shard
 		case before.shard < before.catalog:
 			time.Sleep(editPoll)
-			_, err = r.store.FreshShard(r.ctx, r.index)
+			_, err = r.store.ConfirmShard(r.ctx, r.index)()
 		}
 		if err != nil {
 			return nil, err

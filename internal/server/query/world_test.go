@@ -106,7 +106,9 @@ type elsewhere struct {
 	other query.Store
 }
 
-func (elsewhere) FreshShard(context.Context, int) (route.Time, error) { return 0, query.ErrElsewhere }
+func (elsewhere) ConfirmShard(context.Context, int) query.Wait {
+	return query.Settled(0, query.ErrElsewhere)
+}
 
 func (elsewhere) Remote(int) string { return "another" }
 
