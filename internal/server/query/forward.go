@@ -39,6 +39,8 @@ func (s *Service) Answer(ctx context.Context, call *Call) (*Reply, error) {
 	serve := forwarded[call.Op]
 	if serve == nil || len(call.Parts) == 0 || slices.ContainsFunc(call.Parts, func(p Part) bool { return p.Shard < 0 }) {
 		return nil, invalid("this server knows no question %q for those shards", call.Op)
+	} else if call.Parts[0].Shard >= s.store.Shards() { // as after a start with an empty or old disk
+		return nil, ErrElsewhere
 	}
 	return serve(s.begin(ctx), call)
 }
@@ -53,7 +55,7 @@ func (o op[Req, Res]) serve(a *answer, call *Call) (*Reply, error) {
 				return nil, err
 			}
 		}
-		if part.Shard < a.store.Shards() { // it may have fewer, after a start with an empty or old disk
+		if part.Shard < a.store.Shards() {
 			shards, asked[part.Shard] = append(shards, part.Shard), req
 		}
 	}
