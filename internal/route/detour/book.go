@@ -27,9 +27,16 @@ type Book struct {
 	retracts bool
 	// Readers share the model, and the first that needs it builds it.
 	building sync.Mutex
-	built    atomic.Pointer[model]
+	built    atomic.Pointer[edition]
 	// asked is set if the model has been needed since the last Shed.
 	asked atomic.Bool
+}
+
+// edition is a model, with what has been worked out from it.
+type edition struct {
+	*model
+	memo     memo
+	excerpts excerpts
 }
 
 // Add records a detour, unless the book is full.
@@ -113,9 +120,9 @@ func (b *Book) first(n int) iter.Seq[*Detour] {
 }
 
 // model returns the map of the book's detours. It leaves out up to the newest ninth, so that it is seldom built again.
-func (b *Book) model() *model {
+func (b *Book) model() *edition {
 	if b == nil {
-		return &model{}
+		return &edition{model: &model{}}
 	}
 	slack := max(bits.Len(uint(b.size))-4, 0)
 	n := b.size >> slack << slack
@@ -129,7 +136,7 @@ func (b *Book) model() *model {
 	defer b.building.Unlock()
 	m := b.built.Load()
 	if m == nil || m.size != n {
-		m = newModel(b.standing(n), n)
+		m = &edition{model: newModel(b.standing(n), n)}
 		b.built.Store(m)
 	}
 	return m
@@ -140,6 +147,8 @@ func (b *Book) model() *model {
 func (b *Book) Shed() (repacked bool) {
 	if !b.asked.Swap(false) {
 		b.built.Store(nil)
+	} else if m := b.built.Load(); m != nil {
+		m.excerpts.clear()
 	}
 	return b.seal(fewestSealed)
 }

@@ -13,6 +13,8 @@ type builder struct {
 	*model
 	old, next route.Route
 	lessons   []lesson
+	// spareLinks is where the links are until their number is known.
+	spareLinks []link
 	// named holds the routes of the lessons.
 	named []linkID
 	// unnamed finds the runs of silent hops, and the endings.
@@ -48,6 +50,7 @@ func newModel(detours iter.Seq[*Detour], size int) *model {
 			break
 		}
 	}
+	b.makeRoom(size)
 	for d := range detours {
 		b.lessons = append(b.lessons, b.read(d))
 	}
@@ -71,14 +74,23 @@ func newModel(detours iter.Seq[*Detour], size int) *model {
 	for r := range routerID(len(m.routers)) {
 		m.sumUp(r)
 	}
+	b.spareLinks, m.links = m.links[:0], slices.Clone(m.links)
 	return m
+}
+
+// makeRoom spares the garbage of growing by steps. A server collects so often that the builder is mostly a new one.
+func (b *builder) makeRoom(detours int) {
+	const hops = 18
+	b.links, b.lessons, b.named = slices.Grow(b.spareLinks, 3*detours), slices.Grow(b.lessons, detours), slices.Grow(b.named, 2*hops*detours)
+	b.onwards, b.came = slices.Grow(b.onwards, hops*detours), slices.Grow(b.came, hops*detours)
+	b.crossers = slices.Grow(b.crossers, hops*detours*4/3)
 }
 
 func (b *builder) release() {
 	clear(b.unnamed)
 	clear(b.mended)
 	*b = builder{
-		old: b.old, next: b.next, lessons: b.lessons[:0], named: b.named[:0], unnamed: b.unnamed, mended: b.mended,
+		old: b.old, next: b.next, spareLinks: b.spareLinks, lessons: b.lessons[:0], named: b.named[:0], unnamed: b.unnamed, mended: b.mended,
 		arrivals: b.arrivals[:0], onwards: b.onwards[:0], crossers: b.crossers[:0], came: b.came[:0], crossedBy: b.crossedBy[:0], hadBy: b.hadBy[:0],
 	}
 	builders.Put(b)

@@ -3,6 +3,7 @@ package detour
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -29,24 +30,32 @@ const mostSteps = 512
 
 // across visits the known ways from a hole's router up to and with its next hop, each backwards.
 func (m *model) across(h hole, visit func(way []linkID)) {
-	var buf [route.MaxHops + 1]linkID
-	steps := 0
-	var search func(way []linkID, rest uint8)
-	search = func(way []linkID, rest uint8) {
-		at := m.links[way[len(way)-1]].from
-		if rest == 0 && at == h.from {
-			visit(way)
-		} else if rest > 0 {
-			for _, id := range m.in.of(at) {
-				if span := m.links[id].span; span == rest || span < rest && steps < mostSteps {
-					steps++
-					search(append(way, id), rest-span)
-				}
+	s := searches.Get().(*holeSearch)
+	defer searches.Put(s)
+	s.steps = 0
+	for id := h.next; id != 0; id = m.links[id].copy {
+		s.from(m, h, append(s.way[:0], id), h.span, visit)
+	}
+}
+
+type holeSearch struct {
+	way   [route.MaxHops + 1]linkID
+	steps int
+}
+
+var searches = sync.Pool{New: func() any { return new(holeSearch) }}
+
+func (s *holeSearch) from(m *model, h hole, way []linkID, rest uint8, visit func(way []linkID)) {
+	at := m.links[way[len(way)-1]].from
+	if rest == 0 && at == h.from {
+		visit(way)
+	} else if rest > 0 {
+		for _, id := range m.in.of(at) {
+			if span := m.links[id].span; span == rest || span < rest && s.steps < mostSteps {
+				s.steps++
+				s.from(m, h, append(way, id), rest-span, visit)
 			}
 		}
-	}
-	for id := h.next; id != 0; id = m.links[id].copy {
-		search(append(buf[:0], id), h.span)
 	}
 }
 

@@ -55,7 +55,12 @@ func (p Prediction) Admits(r route.Route) bool {
 // Predict returns a path's new route. It depends on nothing but the book and the path.
 // Where no trace shows the way on, the route ends with route.Gap.
 func (b *Book) Predict(p Path) (Prediction, bool) {
-	c := b.model().composer(p)
+	m := b.model()
+	return m.memo.answer(newRoute, p, route.Route{}, func() (Prediction, bool) { return m.predict(p) })
+}
+
+func (m *model) predict(p Path) (Prediction, bool) {
+	c := m.composer(p)
 	defer c.release()
 	r, ok := c.predict()
 	r.Disputed = ok && c.disputes(r.Stop.Broken())
@@ -96,8 +101,11 @@ func (b *Book) Complete(p Path, traced route.Route) (Prediction, bool) {
 	if !traced.Crosses(route.Silent) {
 		return Prediction{}, false
 	}
-	r := b.model().complete(p, traced, since)
-	return r, !r.Equal(traced)
+	m := b.model()
+	return m.memo.answer(wholeNew, p, traced, func() (Prediction, bool) {
+		r := m.complete(p, traced, since)
+		return r, !r.Equal(traced)
+	})
 }
 
 // CompleteOld adds to a path's old route the hops that only other paths' old routes have, and reports whether there were any.
@@ -105,6 +113,9 @@ func (b *Book) CompleteOld(p Path) (Prediction, bool) {
 	if !p.Old.Crosses(route.Silent) {
 		return Prediction{}, false
 	}
-	r := b.model().complete(Path{VP: p.VP}, p.Old, before)
-	return r, !r.Equal(p.Old)
+	m := b.model()
+	return m.memo.answer(wholeOld, Path{VP: p.VP}, p.Old, func() (Prediction, bool) {
+		r := m.complete(Path{VP: p.VP}, p.Old, before)
+		return r, !r.Equal(p.Old)
+	})
 }

@@ -15,13 +15,18 @@ type crowd []uint64
 
 func crowdsOf[T any](l lists[T], traces int, trace func(T) traceID) crowds {
 	c := crowds{at: make([]int32, len(l.starts)-1), words: traces/64 + 1}
+	long := 0
 	for r := range c.at {
-		if list := l.of(routerID(r)); len(list) >= max(c.words/4, 8) {
-			from := len(c.bits)
-			c.at[r], c.bits = int32(from+1), append(c.bits, make([]uint64, c.words)...)
-			for _, item := range list {
+		if len(l.of(routerID(r))) >= max(c.words/4, 8) {
+			c.at[r], long = int32(long*c.words+1), long+1
+		}
+	}
+	c.bits = make([]uint64, long*c.words)
+	for r := range routerID(len(c.at)) {
+		if set := c.of(r); set != nil {
+			for _, item := range l.of(r) {
 				t := uint(trace(item))
-				c.bits[from+int(t/64)] |= 1 << (t % 64)
+				set[t/64] |= 1 << (t % 64)
 			}
 		}
 	}
