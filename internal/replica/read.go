@@ -89,7 +89,7 @@ type readers struct {
 
 // Read returns once the machine reflects every entry that was committed before the call.
 // Without a majority it waits until ctx ends, or tens of thousands of later calls are waiting.
-func (g *Group) Read(ctx context.Context) error { return g.Join().Wait(ctx, 0) }
+func (g *Group) Read(ctx context.Context) error { return g.Join().Wait(ctx, time.Time{}) }
 
 // Reading is a Read that has begun. One goroutine can have many under way, which then share their packets.
 type Reading struct {
@@ -100,8 +100,8 @@ type Reading struct {
 // Join begins a Read.
 func (g *Group) Join() Reading { return Reading{g, g.join()} }
 
-// Wait ends it, and may be repeated. It gives up after patience, unless that is zero.
-func (r Reading) Wait(ctx context.Context, patience time.Duration) error {
+// Wait ends it, and may be repeated. It gives up at a deadline, unless that is zero.
+func (r Reading) Wait(ctx context.Context, deadline time.Time) error {
 	select {
 	case <-r.with.ready:
 		return r.with.err
@@ -115,8 +115,8 @@ func (r Reading) Wait(ctx context.Context, patience time.Duration) error {
 		}
 	}
 	var late <-chan time.Time
-	if patience != 0 {
-		timer := time.NewTimer(patience)
+	if !deadline.IsZero() {
+		timer := time.NewTimer(time.Until(deadline))
 		defer timer.Stop()
 		late = timer.C
 	}

@@ -39,7 +39,7 @@ type Door struct {
 	// hindered counts down the adjustments that are left of hinderedFor.
 	hindered             atomic.Int64
 	short, long, imports *lane
-	plain                *rate.Limiter
+	plain, brief         *rate.Limiter
 	// importing has a seat for each shard.
 	importing growing.List[chan struct{}]
 }
@@ -47,7 +47,7 @@ type Door struct {
 // New returns the Door of a server in a cluster of so many shards.
 func New(shards int) *Door {
 	d := &Door{short: newLane(2, widest, readQueueFor), long: newLane(1, widest, readQueueFor)}
-	d.plain = rate.NewLimiter(rate.Limit(plainRate*min(runtime.GOMAXPROCS(0), plainCores)), lightBurst)
+	d.plain, d.brief = allowance(plainRate), allowance(briefRate)
 	d.imports = newLane(1, float64(max(1, runtime.GOMAXPROCS(0)*3/4)), importQueueFor)
 	for range shards {
 		d.AddShard()

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,8 +17,11 @@ import (
 // request is a call of one method.
 type request struct {
 	connect.AnyRequest
-	spec connect.Spec
+	spec    connect.Spec
+	message any
 }
+
+func (r request) Any() any { return r.message }
 
 func (r request) Spec() connect.Spec { return r.spec }
 
@@ -138,6 +142,47 @@ func TestAnOrdinaryRateOfPlainReadsIsNotHeldBack(t *testing.T) {
 		if all.Wait(); late.Load() > 0 {
 			t.Errorf("%d were late or refused", late.Load())
 		}
+	})
+}
+
+// This is one of twelve servers of 8 cores, at 20,000 reads a second.
+func TestTheReadsOfALargeClusterAreNotHeldBackByOtherWork(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	synctest.Test(t, func(t *testing.T) {
+		d := New(160)
+		waitsFor(d, time.Second, time.Second, true)
+		serve := d.WrapUnary(func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
+			time.Sleep(3 * readTakes)
+			return connect.NewResponse(&api.Ack{}), nil
+		})
+		var all sync.WaitGroup
+		ask := func(perSecond int, method string, message any) {
+			var late atomic.Int64
+			var calls sync.WaitGroup
+			for range 10 * perSecond {
+				calls.Go(func() {
+					began := time.Now()
+					if _, err := serve(t.Context(), request{spec: read(method), message: message}); err != nil || time.Since(began) != 3*readTakes {
+						late.Add(1)
+					}
+				})
+				time.Sleep(time.Second / time.Duration(perSecond))
+			}
+			if calls.Wait(); late.Load() > 0 != (message == nil) {
+				t.Errorf("%d calls of %s were late or refused", late.Load(), method)
+			}
+		}
+		all.Go(func() { ask(2000, api.ChangewatchGetRouteProcedure, &api.GetRouteRequest{}) })
+		all.Go(func() { ask(90, api.ChangewatchGetEventProcedure, &api.GetEventRequest{Id: 1}) })
+		all.Go(func() {
+			ask(90, api.ChangewatchListPathsProcedure, &api.ListPathsRequest{EventId: 1, Routes: true, PageSize: 100})
+		})
+		all.Go(func() {
+			ask(4, api.ChangewatchListEventsProcedure, &api.ListEventsRequest{PageSize: 10, MinPaths: 1000})
+		})
+		all.Go(func() { ask(7, api.ChangewatchGetMembershipProcedure, &api.MembershipRequest{}) })
+		all.Go(func() { ask(200, api.ChangewatchCountPathsProcedure, nil) }) // a flood, whose cost is not known
+		all.Wait()
 	})
 }
 

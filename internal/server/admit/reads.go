@@ -18,39 +18,18 @@ const (
 	messageRest = 100 * time.Millisecond
 )
 
-// plainRate is how many reads of one path a second are never held back, for each of up to plainCores. They take about a twentieth
-// of the cores, and refusing one costs over half as much as answering it. It would be sent again, and keep the server busy for good.
-const plainRate, plainCores = 250, 16
-
-// laneOf returns a read's lane, and whether it is part of so little use that it need not wait there.
-func (d *Door) laneOf(req connect.AnyRequest) (l *lane, light bool) {
-	now, shards := time.Now(), len(d.importing.All())
-	switch req.Spec().Procedure {
-	case api.ChangewatchGetRouteProcedure, api.ChangewatchGetHistoryProcedure, api.ChangewatchDiffRoutesProcedure,
-		api.ChangewatchExplainPathProcedure, api.ChangewatchListExclusionsProcedure, api.ChangewatchListWindowsProcedure:
-		return d.short, d.plain.AllowN(now, 1)
-	// These tell an operator what is wrong with the cluster, and what has newly gone wrong in the network.
-	case api.ChangewatchGetStatusProcedure, api.ChangewatchListAlertsProcedure, api.ChangewatchGetMembershipProcedure:
-		return d.short, d.short.light.AllowN(now, shards)
-	case api.ChangewatchGetEventProcedure:
-		if r := req.Any().(*api.GetEventRequest); r.GetTop() == 0 && r.GetFilter() == nil && !r.GetEffect() && !r.GetWatched() {
-			return d.short, d.plain.AllowN(now, 1+shards/8)
-		}
-	}
-	return d.long, d.long.light.AllowN(now, shards)
-}
-
 // WrapUnary implements connect.Interceptor. It admits the reads of the public API.
 func (d *Door) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		if spec := req.Spec(); spec.IdempotencyLevel == connect.IdempotencyNoSideEffects {
-			l, light := d.laneOf(req)
-			s := &seat{lane: l, method: spec.Procedure, light: light, patience: readQueueFor}
-			if err := s.take(ctx, false); err != nil {
-				return nil, err
+			if l, light := d.laneOf(req); !light {
+				s := &seat{lane: l, method: spec.Procedure, patience: readQueueFor}
+				if err := s.take(ctx, false); err != nil {
+					return nil, err
+				}
+				defer s.giveUp(true)
+				ctx = context.WithValue(ctx, seatKey{}, s)
 			}
-			defer s.giveUp(true)
-			ctx = context.WithValue(ctx, seatKey{}, s)
 		}
 		return next(ctx, req)
 	}

@@ -10,7 +10,6 @@ import (
 type seat struct {
 	lane   *lane
 	method string
-	light  bool
 
 	mu sync.Mutex
 	// patience is what is left of its time in the queue.
@@ -41,7 +40,7 @@ func (s *seat) take(ctx context.Context, begun bool) error {
 		return nil
 	}
 	began := time.Now()
-	s.held = s.lane.await(ctx, s.lane.join(s.method, s.light, begun), s.patience)
+	s.held = s.lane.await(ctx, s.lane.join(s.method, false, begun), s.patience)
 	if s.patience -= time.Since(began); !s.held {
 		return tooBusy("read", readQueueFor)
 	}

@@ -117,8 +117,8 @@ type read struct {
 	index int
 	// held is set if the shard is held for the whole op.
 	held *shard.State
-	// keepsTurn says that the op gives its turn back only at its end, and hasTurn that it has taken it.
-	keepsTurn, hasTurn bool
+	// short is set for an op that takes no turns.
+	short bool
 }
 
 // hold holds the shard still for a short answer.
@@ -136,30 +136,15 @@ func (r *read) step(f func(*shard.State) error) error {
 
 // work does one part of a long answer, when its turn comes.
 func (r *read) work(f func() error) error {
-	if r.held != nil || r.hasTurn {
+	if r.held != nil || r.short { // it has its turn, or needs none
 		return f()
 	}
 	select {
 	case r.slots <- struct{}{}:
+		defer func() { <-r.slots }()
+		return f()
 	case <-r.ctx.Done():
 		return r.ctx.Err()
-	}
-	if r.keepsTurn {
-		r.hasTurn = true
-	} else {
-		defer func() { <-r.slots }()
-	}
-	return f()
-}
-
-// inOneTurn has the parts of a short answer share one turn, until end is called. They must be on one goroutine.
-func (r *read) inOneTurn() (end func()) {
-	r.keepsTurn = true
-	return func() {
-		if r.hasTurn {
-			<-r.slots
-		}
-		r.keepsTurn, r.hasTurn = false, false
 	}
 }
 

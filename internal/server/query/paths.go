@@ -41,6 +41,7 @@ const spared = "-"
 func (*pathsQuestion) brief() bool { return true }
 
 // short reports whether a shard makes its whole part in no more time than a long answer takes for one step.
+// It would wait longer for its turns, of which each vantage point takes two, than it works.
 func (q *pathsQuestion) short() bool {
 	c := &q.Choice
 	return q.Page.Size < pathsAtOnce && !q.Details && c.unsifted() && c.At == 0 && c.Zones == nil && c.ExposedBy == nil && (c.Event == nil || c.Event.Status.Live())
@@ -129,9 +130,8 @@ func (q *pathsQuestion) answer(r *read) (*api.ListPathsResponse, error) {
 	if r.held != nil {
 		q = new(*q)
 		q.Page.Size = min(q.Page.Size, pathsAtOnce)
-	} else if q.short() {
-		defer r.inOneTurn()()
 	}
+	r.short = q.short()
 	c, err := r.chooser(&q.Choice)
 	if err != nil {
 		return nil, err

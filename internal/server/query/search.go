@@ -11,6 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/shard"
 )
 
 const (
@@ -139,6 +140,10 @@ func (q search) meets(e *event.Event) bool {
 
 // hits returns the events that moved enough paths, with their counts.
 func (a *answer) hits(events []*event.Event, q search) ([]*api.Event, error) {
+	events, err := a.withoutStrangers(events, q)
+	if err != nil {
+		return nil, err
+	}
 	all, err := a.sums(events, q.filter)
 	if err != nil || q.least == 0 {
 		return a.withTallies(events, all), err
@@ -162,6 +167,33 @@ func (a *answer) hits(events []*event.Event, q search) ([]*api.Event, error) {
 		return nil, err
 	}
 	return slices.DeleteFunc(out, func(e *api.Event) bool { return !enough(e) }), nil
+}
+
+// withoutStrangers leaves out the events that are in their first round and report no path of a vantage point, if its shard is here.
+// A large cluster has hundreds open, and every path's history looks through them.
+func (a *answer) withoutStrangers(events []*event.Event, q search) ([]*event.Event, error) {
+	name := q.filter.VP
+	if name == "" || q.least == 0 || len(events) == 0 {
+		return events, nil
+	}
+	shards := a.shardsOf(name)
+	if len(shards) == 0 || a.warming[shards[0]] == nil {
+		return events, nil
+	} else if absent, err := a.confirm(shards); err != nil || len(absent) > 0 {
+		return events, err
+	}
+	var rest []*event.Event
+	err := a.read(shards[0]).hold(func(s *shard.State) error {
+		vp := s.VP(name)
+		for _, e := range events {
+			l := s.Event(e.ID)
+			if !e.Status.Live() || e.Round > 1 || vp != nil && l != nil && (l.Closed || l.Round != 1 || l.Account(vp).Counts().Reported() > 0) {
+				rest = append(rest, e)
+			}
+		}
+		return nil
+	})
+	return rest, err
 }
 
 // countRounds fills in how many paths each round in the span of time moved. The messages have their tallies already.

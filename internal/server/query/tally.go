@@ -200,6 +200,9 @@ func wholeTally(s *shard.State, of round) (tally, error) {
 	}
 	t.Counts, t.Missing, t.Reporting = l.Counts, l.Missing, l.Reporting
 	t.Audit.Add(l.Audit)
+	if l.Counts[ledger.Pending] == 0 { // and the accounts, each of which is far from the last in memory, need not be read
+		return t, nil
+	}
 	for _, account := range l.Accounts() {
 		t.Add(tally{PendingSince: account.PendingSince})
 	}

@@ -23,13 +23,14 @@ func Route(t route.Trace) *api.Route {
 
 // Details describes each hop of a trace. asOf may be nil.
 func Details(t route.Trace, asOf func(route.Addr) route.ASN) []*api.Hop {
-	out := make([]*api.Hop, len(t.Route.Hops))
+	out, hops := make([]*api.Hop, len(t.Route.Hops)), make([]api.Hop, len(t.Route.Hops))
 	for i, addr := range t.Route.Hops {
 		var d route.Detail
 		if i < len(t.Details) {
 			d = t.Details[i]
 		}
-		out[i] = &api.Hop{RttMs: float64(d.RTT) / float64(time.Millisecond), MplsLabels: d.Labels, Others: Addrs(d.Others)}
+		out[i] = &hops[i]
+		out[i].RttMs, out[i].MplsLabels, out[i].Others = float64(d.RTT)/float64(time.Millisecond), d.Labels, Addrs(d.Others)
 		if d.Carried {
 			out[i].Evidence = api.Evidence_EVIDENCE_CARRIED
 		} else if addr.Answers() {

@@ -55,8 +55,16 @@ func Time(t *timestamppb.Timestamp) route.Time {
 // Addrs writes addresses as text.
 func Addrs(addrs []route.Addr) []string {
 	out := make([]string, len(addrs))
+	var all strings.Builder // which the texts share, so that there is one allocation for them
+	var buf [len("ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff")]byte
+	all.Grow(len(addrs) * len("255.255.255.255"))
 	for i, a := range addrs {
-		out[i] = a.String()
+		if from := all.Len(); a.Answers() {
+			all.Write(a.IP().AppendTo(buf[:0]))
+			out[i] = all.String()[from:]
+		} else {
+			out[i] = a.String()
+		}
 	}
 	return out
 }
