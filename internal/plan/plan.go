@@ -178,7 +178,7 @@ func (p *Planner) observe(now route.Time, f *shard.Finding) {
 		return
 	}
 	p.triage.NoteResult(v, last, f.Result.At)
-	if v.NoteRefusal(now, f, v.Claimed(f.Dest) > 0) {
+	if evidence.MayBeRefusal(f) && v.NoteRefusal(now, f, v.Claimed(f.Dest) > 0) {
 		chores.RetrySoon(f.Dest)
 	}
 	if f.Result.Trace == nil {

@@ -60,14 +60,15 @@ func (p *Reader) forgetRefusals(now route.Time) {
 	maps.DeleteFunc(p.refusers, func(_ refuser, r refusal) bool { return now.Sub(max(r.at, r.silence)) > term.Remembered })
 }
 
-// NoteRefusal takes in a result that may show a path to be refused beyond a gap, or silent there.
-// It reports whether the path is stored so.
+// MayBeRefusal reports whether a result may show a path to be refused beyond a gap, or silent there.
+func MayBeRefusal(f *shard.Finding) bool {
+	return f.Result.Manner == probe.Refused || f.Result.Trace != nil && f.Result.Trace.Route.Stop.Broken()
+}
+
+// NoteRefusal takes in such a result. It reports whether the path is stored so.
 func (v *View) NoteRefusal(now route.Time, f *shard.Finding, reported bool) (beyondGap bool) {
 	const rationSign = 3
 	t, s, d := f.Result.Trace, &v.silences, f.Dest
-	if f.Result.Manner != probe.Refused && (t == nil || !t.Route.Stop.Broken()) {
-		return false
-	}
 	gap, by, ok := v.GapBefore(d)
 	if !ok {
 		if t == nil && v.Stored(d).Stop == route.Gap {

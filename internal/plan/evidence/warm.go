@@ -11,7 +11,19 @@ import (
 type warmth struct {
 	hops  []route.Addr
 	paths []routeset.Want
+	trees []*routeset.Tree
 	sum   uint32
+}
+
+// WarmHop makes a hop quick to find in the trees of all vantage points.
+func (p *Reader) WarmHop(id routeset.HopID) {
+	w := &p.warmth
+	for _, v := range p.vantages {
+		w.trees = append(w.trees, v.Routes.Tree())
+	}
+	routeset.WarmHop(w.trees, id)
+	clear(w.trees)
+	w.trees = w.trees[:0]
 }
 
 // Warm brings into the processor's cache what reading some findings will need, so that the waits for memory overlap.

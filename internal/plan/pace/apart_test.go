@@ -81,3 +81,20 @@ func TestACapKeepsItsRoutersApart(t *testing.T) {
 		}
 	}
 }
+
+func TestASpacerBooksLikeAPacerThatHearsNothing(t *testing.T) {
+	var s pace.Spacer
+	var p pace.Pacer
+	rng, now := rand.New(rand.NewPCG(1, 1)), dawn
+	for step := range 50_000 {
+		id := routeset.HopID(rng.IntN(1 + rng.IntN(20)))
+		now = now.Add(time.Duration(rng.IntN(40)) * time.Millisecond)
+		free := p.Free(now, id, pace.Urgent)
+		if p.Forget(now); free {
+			p.Book(now, id, 1, 3)
+		}
+		if s.Take(now, id, pace.Urgent, 3) != free {
+			t.Fatalf("step %d: router %d has room with only one of them", step, id)
+		}
+	}
+}

@@ -31,7 +31,7 @@ const (
 
 // Pacer books probes at routers. The zero value is ready to use.
 type Pacer struct {
-	epoch route.Time
+	clock
 	// routers holds those that have been booked lately. places has one more than each one's index there, by its number.
 	routers []router
 	places  []uint32
@@ -121,17 +121,10 @@ func (p *Pacer) Warm(ids []routeset.HopID) (sum uint32) {
 	return sum
 }
 
-func (p *Pacer) second(now route.Time) float64 {
-	if p.epoch == 0 {
-		p.epoch = now
-	}
-	return now.Sub(p.epoch).Seconds()
-}
-
 // Free reports whether a router has room for a probe. Router zero, which stands for any unknown one, always has.
 func (p *Pacer) Free(now route.Time, id routeset.HopID, u Urgency) bool {
 	r := p.find(id)
-	return r == nil || r.booked <= p.second(now)+time.Duration(u).Seconds()
+	return r == nil || p.hasRoom(now, r.booked, u)
 }
 
 // Book counts some probes, or a chance of one, against a router that may be sent rate of them in a second.
@@ -148,8 +141,7 @@ func (p *Pacer) Book(now route.Time, id routeset.HopID, probes, rate float64) {
 	if r.rate = float32(rate); r.ration > 0 {
 		rate = min(rate, float64(r.ration))
 	}
-	// Some work books without asking. A router does not hold against us what it has dropped seconds ago.
-	r.booked = min(max(r.booked, p.second(now)), p.second(now)+window) + probes/rate
+	r.booked = p.after(now, r.booked, probes, rate)
 }
 
 // Rations reports whether a router has been leaving probes unanswered.

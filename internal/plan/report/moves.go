@@ -74,15 +74,17 @@ func (a *Account) moves(now route.Time, moves []shard.Move) []shard.Move {
 	moved.AndNot(held.Paths(ledger.Unchanged)) // only a path's own probe takes back what one has shown
 	a.keep(now, moved)
 	a.cede()
-	taken := roaring.Or(a.takenElsewhere(roaring.Or(moved, mute)), &a.ceded)
-	taken.Or(roaring.And(&a.others, roaring.Or(moved, unsure)))
+	taken := roaring.Or(a.takenElsewhere(moved, mute), &a.ceded)
+	taken.Or(inEither(&a.others, moved, unsure))
 	moved.AndNot(taken)
 	unsuspected := a.e.Ledger().Unsuspected(a.v.VantagePoint)
 	rest := roaring.AndNot(roaring.Or(&a.covered, unsuspected), &a.shown)
 	give := func(paths *roaring.Bitmap, to ledger.State) {
-		paths = roaring.And(paths, rest)
+		if paths = roaring.And(paths, rest); paths.IsEmpty() {
+			return
+		}
 		rest.AndNot(paths)
-		if paths.AndNot(roaring.AndNot(held.Paths(to), unsuspected)); !paths.IsEmpty() {
+		if paths.AndNot(without(held.Paths(to), unsuspected)); !paths.IsEmpty() {
 			moves = append(moves, shard.Move{VP: a.v.Name, To: to, Paths: paths})
 		}
 	}
@@ -91,7 +93,7 @@ func (a *Account) moves(now route.Time, moves []shard.Move) []shard.Move {
 	for i := 0; i < len(a.estimates) && !a.withheld.IsEmpty(); i++ {
 		mute.Or(roaring.And(&a.withheld, &a.estimates[i].Silenced))
 	}
-	give(roaring.AndNot(moved, &a.withheld), ledger.InferredChanged)
+	give(without(moved, &a.withheld), ledger.InferredChanged)
 	rest.AndNot(held.Paths(ledger.Unchanged))
 	give(a.e.p.spend.Barred(), ledger.Excluded)
 	give(roaring.AndNot(rest, a.v.Routes.Tracked()), ledger.Excluded)
@@ -118,14 +120,29 @@ func (a *Account) moves(now route.Time, moves []shard.Move) []shard.Move {
 	return moves
 }
 
-// takenElsewhere picks the paths that gave no usable reply, and have been traced onto another event's detour, away from all sites.
+// without is roaring.AndNot for a caller that only reads the result. Most sets of exceptions are empty, and spare it a copy.
+func without(paths, exceptions *roaring.Bitmap) *roaring.Bitmap {
+	if exceptions.IsEmpty() {
+		return paths
+	}
+	return roaring.AndNot(paths, exceptions)
+}
+
+// inEither returns those of a few paths that are in either of two large sets.
+func inEither(few, a, b *roaring.Bitmap) *roaring.Bitmap {
+	paths := roaring.And(few, a)
+	paths.Or(roaring.And(few, b))
+	return paths
+}
+
+// takenElsewhere picks those of the moved and the mute paths that gave no usable reply, and have been traced onto another event's detour, away from all sites.
 // No reply of theirs can tell of this event, so waiting for one would keep a true route from ever being current.
-func (a *Account) takenElsewhere(paths *roaring.Bitmap) *roaring.Bitmap {
+func (a *Account) takenElsewhere(moved, mute *roaring.Bitmap) *roaring.Bitmap {
 	taken, silenced := roaring.New(), a.orphans.mute.Clone()
 	for _, t := range a.estimates {
 		silenced.Or(&t.Silenced)
 	}
-	silenced.And(paths)
+	silenced = inEither(silenced, moved, mute)
 	silenced.AndNot(&a.shown)
 	for d := range routeset.Dests(silenced) {
 		if !slices.ContainsFunc(a.v.Formers(d), func(was scene.Former) bool { return was.By != a.e.Footprint && !was.By.Over() }) {

@@ -22,6 +22,9 @@ type chores struct {
 	// doubted wait for whatever lifts their doubt.
 	doubted []routeset.Dest
 	listed  route.Time
+	// warm of them were brought into the cache at warmed.
+	warm   int
+	warmed route.Time
 	// share is the part of the budget that they may take.
 	share float64
 	// short holds the routes that stop short, and tree the one in which they were last looked for.
@@ -49,6 +52,7 @@ const (
 	lastRetrial   = 5 * time.Minute
 	muteAfter     = 10 * time.Second
 	refreezeEvery = 20 * time.Second
+	warmedChores  = 12
 )
 
 func stopsShort(s route.Stop) bool { return s.Broken() || s == route.TooLong }
@@ -104,18 +108,24 @@ func (p *Routine) listChores(now route.Time, v *Beat) {
 	// Doubts that a few checks can lift do not wait behind traces, but leave those half of the share.
 	var quick []routeset.Dest
 	room := int(min(c.share, v.RestShare(now)) * float64(limit) / 2)
-	for range min(n, limit/2+1) {
-		d := term.Some(p.rng, doubted)
-		var q shard.Question
-		if room > 0 {
-			q = v.Question(d)
+	drawn := make([]routeset.Dest, min(n, limit/2+1))
+	for i := range drawn {
+		drawn[i] = term.Some(p.rng, doubted)
+		doubted.Remove(uint32(drawn[i]))
+	}
+	for i, d := range drawn {
+		if room <= 0 {
+			c.doubted = append(c.doubted, drawn[i:]...)
+			break
 		}
-		if checkable(q) && ripe(now, q) && !v.Outdated(d) {
+		if i%warmedChores == 0 {
+			v.warmPaths(drawn[i:min(i+warmedChores, len(drawn))])
+		}
+		if q := v.Question(d); checkable(q) && ripe(now, q) && !v.Outdated(d) {
 			quick, room = append(quick, d), room-bits.OnesCount64(uint64(q.TTLs))
 		} else {
 			c.doubted = append(c.doubted, d)
 		}
-		doubted.Remove(uint32(d))
 	}
 	c.doubted = append(quick, c.doubted...)
 	// There may be millions of these, nearly all true, and all ask the same few routers. So they get what the rest leave.
@@ -199,6 +209,10 @@ func (p *Routine) nextChore(now route.Time, v *Beat) (spend.Task, bool) {
 			r, _ := v.Routes.Route(s.Dest, nil)
 			t, hops = spend.TraceTask(s.Dest, s.TTL, probe.Routes), spend.Around(r, s.TTL)
 		} else {
+			if c.warm--; c.warm <= 0 || c.warmed != now {
+				c.warm, c.warmed = min(len(c.doubted), warmedChores/2), now
+				v.warmPaths(c.doubted[:c.warm])
+			}
 			var ok bool
 			if t, hops, ok = p.choreOf(now, v, term.Pop(&c.doubted)); !ok {
 				continue

@@ -124,9 +124,7 @@ func (l *lap) due(slot int64) route.Time { return route.Time(slot*l.period/l.siz
 // listLaps notices changes of the watchlist and of the paths.
 func (v *Beat) listLaps(now route.Time) {
 	p, w, cost := v.p, &v.intervals, 0.0
-	if p.listed.Update(p.Watchlist, p.Table); v.Index == 0 {
-		p.listedPacer.Forget(now)
-	}
+	p.listed.Update(p.Watchlist, p.Table)
 	old, takesOver := w.laps, w.listed == 0 && v.LastResult != 0
 	w.laps, w.listed = nil, now
 	for _, c := range p.listed.Classes {
@@ -190,9 +188,8 @@ func (v *Beat) shapeListed(now route.Time, o *probe.Order) {
 	o.Afresh.Add(1)
 	for ttl := 1; o.Known != nil && ttl <= len(o.Known.Hops); ttl++ {
 		hop := o.Known.At(ttl)
-		if id := p.Router(hop); p.listedPacer.Free(now, id, pace.Urgent) {
-			p.listedPacer.Book(now, id, 1, p.spend.BudgetRate()/3)
-			p.spend.BookWatch(now, hop, len(p.scene.Live()) > 0) // so that the rest of the watch asks it less
+		if id := p.Router(hop); p.listedSpacer.Take(now, id, pace.Urgent, p.spend.BudgetRate()/3) {
+			p.spend.BookWatch(now, hop, id, len(p.scene.Live()) > 0) // so that the rest of the watch asks it less
 		} else if !o.Afresh.Has(ttl) {
 			o.Spare.Add(ttl)
 		}

@@ -46,14 +46,10 @@ type Routine struct {
 	// nextDeck is when another may be drawn.
 	nextDeck route.Time
 	dealer   watch.Dealer
-	// listed holds the watchlist's destinations, and listedPacer spaces their traces at each router.
-	listed      watchlist.Index
-	listedPacer pace.Pacer
-	// warmth is room for warmWatch.
-	warmth struct {
-		paths []routeset.Want
-		hops  []route.Addr
-	}
+	// listed holds the watchlist's destinations, and listedSpacer spaces their traces at each router.
+	listed       watchlist.Index
+	listedSpacer pace.Spacer
+	warmth       warmth
 }
 
 // New returns one with no vantage point yet.
@@ -81,8 +77,10 @@ type Beat struct {
 	// frozen is when its tree was last to be rebuilt.
 	frozen route.Time
 
-	deck []watch.Pick
-	turn watch.Turn
+	// deck was dealt from a tree, which is nil once that has been replaced.
+	deck      []watch.Card
+	dealtFrom *routeset.Tree
+	turn      watch.Turn
 	// turnsOwed were due at turnsCounted.
 	turnsOwed    float64
 	turnsCounted route.Time

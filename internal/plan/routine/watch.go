@@ -30,7 +30,6 @@ const (
 // WatchOrders adds at most room checks to some orders.
 func (v *Beat) WatchOrders(now route.Time, room int, orders []probe.Order) []probe.Order {
 	p := v.p
-	var buf [route.MaxHops + 1]route.Addr
 	v.yieldToWatch(orders)
 	v.reserve(orders)
 	// A site with a handful of paths would otherwise probe each of them many times a second.
@@ -43,6 +42,9 @@ func (v *Beat) WatchOrders(now route.Time, room int, orders []probe.Order) []pro
 		room -= len(orders) - before
 	}
 	v.oweTurns(now)
+	if v.dealtFrom != v.Routes.Tree() {
+		v.dealtFrom = nil
+	}
 	v.warmWatch(room)
 	orders = slices.Grow(orders, max(room, 0)+2)
 	for range min(int(v.turnsOwed), paths) {
@@ -58,8 +60,7 @@ func (v *Beat) WatchOrders(now route.Time, room int, orders []probe.Order) []pro
 		if !ok || v.Outdated(pick.Dest) || !v.MayProbe(pick.Dest) {
 			continue
 		}
-		r, _ := v.Routes.Route(pick.Dest, buf[:0])
-		if at, ok := p.aimWatch(now, v, r, int(pick.TTL)); ok {
+		if at, ok := p.aimCard(now, v, pick); ok {
 			orders = append(orders, probe.Order{ID: v.NewID(), Purpose: probe.Watch, Dest: p.Table.Addr(pick.Dest), TTLs: at})
 			room--
 		}
@@ -67,49 +68,27 @@ func (v *Beat) WatchOrders(now route.Time, room int, orders []probe.Order) []pro
 	return orders
 }
 
-// warmWatch brings into the processor's cache the paths that so many checks are likely to be of, and their routers.
-// One by one, each would wait for memory some twenty times.
-func (v *Beat) warmWatch(checks int) {
-	w := &v.p.warmth
-	owed := max(int(v.turnsOwed), 0)
-	checks = min(max(checks-owed, 0), spend.InStep)
-	picks := v.deck[:min(len(v.deck), int(float64(checks)*(1-TurnShare-recentShare/2)+0.5))]
-	w.paths, w.hops = w.paths[:0], w.hops[:0]
-	for _, pick := range picks {
-		w.paths = append(w.paths, routeset.Want{Set: v.Routes, Dest: pick.Dest})
-	}
-	for d := range v.turn.Coming(min(owed, spend.InStep) + int(float64(checks)*TurnShare+0.5)) {
-		w.paths = append(w.paths, routeset.Want{Set: v.Routes, Dest: d})
-	}
-	routeset.Routes(w.paths, func(r route.Route) bool {
-		if i := len(w.hops); i < len(picks) {
-			w.hops = append(w.hops, r.At(int(picks[i].TTL)))
-		}
-		return true
-	})
-	v.p.spend.WarmWatch(w.hops)
-}
-
-// pick chooses a check that is no path's turn, by a random number below 1.
-func (p *Routine) pick(now route.Time, v *Beat, x float64) (watch.Pick, bool) {
+// pick chooses a check that is no path's turn, by a random number below 1. One that is not from the deck has only its path and first TTL.
+func (p *Routine) pick(now route.Time, v *Beat, x float64) (watch.Card, bool) {
 	tree, overlay := v.Routes.Tree(), v.Routes.Overlay()
 	switch {
 	case x < recentShare/2 && len(v.lately) > 0:
-		return v.lately[p.rng.IntN(len(v.lately))], true
+		pick := v.lately[p.rng.IntN(len(v.lately))]
+		return watch.Card{Dest: pick.Dest, TTLs: spend.TTLs{pick.TTL}}, true
 	case x < recentShare && p.rng.Uint64N(uint64(4*v.Budget()+1)) < overlay.GetCardinality():
 		d, _ := overlay.Select(uint32(p.rng.Uint64N(overlay.GetCardinality())))
-		return watch.Pick{Dest: routeset.Dest(d), TTL: p.novelTTL(v, routeset.Dest(d))}, true
+		return watch.Card{Dest: routeset.Dest(d), TTLs: spend.TTLs{p.novelTTL(v, routeset.Dest(d))}}, true
 	}
 	// A new leader has all its decks to draw, and other orders wait meanwhile. So it rests after each, for about as long as that takes.
 	if len(v.deck) == 0 && now >= p.nextDeck {
 		p.nextDeck = now.Add(time.Duration(tree.Nodes()) * 30 * time.Nanosecond)
 		// Decks of different lengths run out at different times, which spreads the work of drawing them.
 		n := min(v.Budget()*(deckSeconds/2+p.rng.IntN(deckSeconds)), 4*tree.Paths())
-		v.deck = p.dealer.Links(tree, p.Atlas, p.Shards, n+1, v.Roomy(), p.rng, p.Pause)
+		v.deck, v.dealtFrom = p.dealer.Links(tree, p.Atlas, p.Shards, n+1, v.Roomy(), p.rng, p.Pause), tree
 		p.Worked(uint64(tree.Nodes()))
 	}
 	if len(v.deck) == 0 {
-		return watch.Pick{}, false
+		return watch.Card{}, false
 	}
 	return term.Pop(&v.deck), true
 }
@@ -133,6 +112,16 @@ func (p *Routine) novelTTL(v *Beat, d routeset.Dest) (ttl uint8) {
 	return ttl
 }
 
+// aimCard is aimWatch without reading the route, if that is as it was dealt and no balancer has its hop.
+func (p *Routine) aimCard(now route.Time, v *Beat, c watch.Card) (spend.TTLs, bool) {
+	if hop := p.Table.Hop(c.Hop); c.Hop != 0 && v.dealtFrom == v.Routes.Tree() && !v.Routes.Overlay().Contains(uint32(c.Dest)) && !v.Forks().Has(hop) {
+		return c.TTLs, p.bookWatch(now, hop, p.Atlas.Router(c.Hop))
+	}
+	var buf [route.MaxHops + 1]route.Addr
+	r, _ := v.Routes.Route(c.Dest, buf[:0])
+	return p.aimWatch(now, v, r, int(c.TTLs[0]))
+}
+
 // aimWatch aims at a TTL, or anywhere in the far half of the route if it is zero.
 func (p *Routine) aimWatch(now route.Time, v *Beat, r route.Route, ttl int) (spend.TTLs, bool) {
 	n := len(r.Hops)
@@ -152,11 +141,12 @@ func (p *Routine) aimWatch(now route.Time, v *Beat, r route.Route, ttl int) (spe
 	if ttl = term.Answering(r, min(max(ttl, 1), n)); v.Forks().Varies(r, ttl) && p.rng.IntN(32) > 0 && !v.WayDue(now, r.At(ttl)) {
 		return spend.TTLs{}, false
 	}
-	// At a router that has run out of replies, the watch shares the ration with all other work.
-	if id := p.Router(r.At(ttl)); !p.spend.BookWatch(now, r.At(ttl), len(p.scene.Live()) > 0) || p.spend.Pacer.Rations(id) && !p.spend.Book(now, pace.Idle, p.spend.EvenRate(), r.At(ttl)) {
-		return spend.TTLs{}, false
-	}
-	return spend.Onward(r, ttl), true
+	return spend.Onward(r, ttl), p.bookWatch(now, r.At(ttl), p.Router(r.At(ttl)))
+}
+
+// bookWatch has the watch share the ration of a router that has run out of replies with all other work.
+func (p *Routine) bookWatch(now route.Time, hop route.Addr, router routeset.HopID) bool {
+	return p.spend.BookWatch(now, hop, router, len(p.scene.Live()) > 0) && (!p.spend.Pacer.Rations(router) || p.spend.Book(now, pace.Idle, p.spend.EvenRate(), hop))
 }
 
 // KeepEyeOn has a path of an undone event watched more often.

@@ -44,22 +44,18 @@ func (p *Spender) Book(now route.Time, u pace.Urgency, rate float64, hops ...rou
 
 // watchCap holds the watch to what the other work leaves of each router's cap.
 type watchCap struct {
-	pacer pace.Pacer
+	spacer pace.Spacer
 	// discovering is when some path last waited for its first trace.
 	discovering route.Time
 }
 
-// BookWatch reserves a routine check at a router, if that has room. There is less while events are open.
-func (p *Spender) BookWatch(now route.Time, hop route.Addr, events bool) bool {
-	c, id := &p.watchCap, p.names.number(p.Term, hop, p.Router(hop))
-	if !c.pacer.Free(now, id, pace.Urgent) {
-		return false
-	}
+// BookWatch reserves a routine check at a hop, which the atlas has at a router, if that has room. There is less while events are open.
+func (p *Spender) BookWatch(now route.Time, hop route.Addr, router routeset.HopID, events bool) bool {
+	c := &p.watchCap
 	// Events and discovery may take three quarters. Without them there are only triage and the chores.
 	part := 0.75
 	if events || now.Sub(c.discovering) < time.Second {
 		part = 0.25
 	}
-	c.pacer.Book(now, id, 1, part*p.cap.Share*p.cap.Limit)
-	return true
+	return c.spacer.Take(now, p.names.number(p.Term, hop, router), pace.Urgent, part*p.cap.Share*p.cap.Limit)
 }

@@ -49,7 +49,6 @@ func (p *Spender) DivideCap(sent *pool.Report, news *pool.News) {
 // Tidy lets go of what is no longer needed.
 func (p *Spender) Tidy(now route.Time) {
 	p.Pacer.Forget(now)
-	p.watchCap.pacer.Forget(now)
 	clear(p.traces)
 	p.standIns.Clear()
 }

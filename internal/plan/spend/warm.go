@@ -17,14 +17,10 @@ type chains struct {
 	names        [InStep]route.Addr
 }
 
-func (p *Spender) warmRouters(hops []route.Addr) (routers []routeset.HopID, names []route.Addr) {
+func (p *Spender) warmRouters(hops []routeset.HopID) (routers []routeset.HopID, names []route.Addr) {
 	c := &p.chains
-	p.Table.WarmHops(hops)
-	for i, hop := range hops {
-		c.ids[i] = p.Atlas.ID(hop)
-	}
 	for i := range hops {
-		c.routers[i] = p.Atlas.Router(c.ids[i])
+		c.routers[i] = p.Atlas.Router(hops[i])
 	}
 	for i := range hops {
 		c.names[i] = p.Table.Hop(c.routers[i])
@@ -35,13 +31,21 @@ func (p *Spender) warmRouters(hops []route.Addr) (routers []routeset.HopID, name
 
 // WarmReplies makes the replies of some hops quick to settle. It returns their numbers, which hold until the next call.
 func (p *Spender) WarmReplies(hops []route.Addr) []routeset.HopID {
-	_, names := p.warmRouters(hops)
+	ids := p.chains.ids[:len(hops)]
+	p.Table.WarmHops(hops)
+	for i, hop := range hops {
+		ids[i] = p.Atlas.ID(hop)
+	}
+	_, names := p.warmRouters(ids)
 	p.cap.Warm(names)
-	return p.chains.ids[:len(hops)]
+	return ids
 }
 
 // WarmWatch makes some hops quick to book for the watch.
-func (p *Spender) WarmWatch(hops []route.Addr) {
-	routers, _ := p.warmRouters(hops)
-	p.watchCap.pacer.Warm(routers)
+func (p *Spender) WarmWatch(hops []routeset.HopID) {
+	routers, names := p.warmRouters(hops)
+	for i, id := range hops {
+		names[i] = p.Table.Hop(id)
+	}
+	p.watchCap.spacer.Warm(routers)
 }

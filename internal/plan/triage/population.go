@@ -11,6 +11,9 @@ import (
 
 // Population numbers some paths among which are all of a cell's.
 func (p *Triage) Population(cell cause.Cell, own routeset.Dest) (int, func(int) scene.Path) {
+	if cell.Only == "" {
+		p.evidence.WarmHop(p.Atlas.ID(cell.Hop))
+	}
 	if !cell.Wide() {
 		dests := p.Atlas.Dests(cell.Origin)
 		if cell.Dest.Answers() {

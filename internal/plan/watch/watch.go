@@ -16,6 +16,14 @@ type Pick struct {
 	TTL  uint8
 }
 
+// Card is a pick of a link. It has what the tree says of its path, since reading that is cheap only in the tree's order.
+type Card struct {
+	Dest routeset.Dest
+	Hop  routeset.HopID
+	// TTLs are those of that hop, of the next that answers or else of that one again, and of the last.
+	TTLs [3]uint8
+}
+
 // Slight is the number of paths below which a link can carry no event to speak of, and is often only a stale import's.
 const Slight = 200
 
@@ -92,19 +100,21 @@ func (d *Dealer) weigh(t *routeset.Tree, roomy bool, pause func()) (total float6
 // Links draws about n picks from a tree, in random order. All shards together watch a link in proportion to the root
 // of its paths: that finds the small failures soon and the large ones at once, and spares the core.
 // Slight links get less than that, unless there is room for all.
-func (d *Dealer) Links(t *routeset.Tree, a *atlas.Atlas, shards, n int, roomy bool, rng *rand.Rand, pause func()) []Pick {
+func (d *Dealer) Links(t *routeset.Tree, a *atlas.Atlas, shards, n int, roomy bool, rng *rand.Rand, pause func()) []Card {
 	if a != d.atlas || shards != d.shards {
 		d.atlas, d.shards = a, shards
 		clear(d.worths[0])
 		clear(d.worths[1])
 	}
 	total := d.weigh(t, roomy, pause)
-	picks := make([]Pick, 0, n+1)
+	picks := make([]Card, 0, n+1)
 	credit, each := rng.Float64(), float64(n)/total
 	for node := routeset.Node(1); int(node) < t.Nodes() && total > 0; node++ {
 		for credit += float64(d.weights[node]) * each; credit >= 1; credit-- {
 			lo, hi := t.Span(node)
-			picks = append(picks, Pick{t.Dest(lo + routeset.Pos(rng.IntN(int(hi-lo)))), uint8(t.Depth(node))})
+			pos, ttl := lo+routeset.Pos(rng.IntN(int(hi-lo))), t.Depth(node)
+			next, last := t.Onward(pos, node)
+			picks = append(picks, Card{t.Dest(pos), t.HopID(node), [3]uint8{uint8(ttl), uint8(max(next, ttl)), uint8(last)}})
 		}
 	}
 	rng.Shuffle(len(picks), func(i, j int) { picks[i], picks[j] = picks[j], picks[i] })

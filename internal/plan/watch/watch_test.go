@@ -6,9 +6,14 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"changewatch.dev/changewatch/internal/plan/atlas"
+	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/watch"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/routetest"
+	"changewatch.dev/changewatch/internal/seeded"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
@@ -34,7 +39,7 @@ func TestALinkIsWatchedByAboutTheRootOfItsPaths(t *testing.T) {
 	picks, counts := new(watch.Dealer).Links(set.Tree(), a, 1, 10_000, false, rand.New(rand.NewPCG(1, 1)), func() {}), map[route.Addr]int{}
 	for _, pick := range picks {
 		r, _ := set.Route(pick.Dest, nil)
-		counts[r.At(int(pick.TTL))]++
+		counts[r.At(int(pick.TTLs[0]))]++
 	}
 	if small, large := counts[addr(2, 0)], counts[addr(2, 1)]; len(picks) < 9_999 || large < 8*small || large > 14*small {
 		t.Errorf("of %d picks, a link has %d and one with a hundred times its paths %d", len(picks), small, large)
@@ -82,11 +87,29 @@ func TestADealerDrawsTheSameWhateverItDrewBefore(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for step := range uint64(200) {
 		i, shards, roomy := rng.IntN(len(sets)), 1+rng.IntN(2), rng.IntN(2) == 0
-		draw := func(d *watch.Dealer) []watch.Pick {
+		draw := func(d *watch.Dealer) []watch.Card {
 			return d.Links(sets[i].Tree(), atlases[i], shards, 500, roomy, rand.New(rand.NewPCG(step, 1)), func() {})
 		}
 		if !slices.Equal(draw(&used), draw(new(watch.Dealer))) {
 			t.Fatalf("step %d: a new dealer draws other picks", step)
 		}
 	}
+}
+
+func TestACardSaysWhatItsRouteDoes(t *testing.T) {
+	seeded.Check(t, func(t *rapid.T) {
+		table := routeset.NewTable()
+		set := routeset.New(table)
+		for n := range rapid.IntRange(1, 30).Draw(t, "paths") {
+			set.Put(table.AddDest(addr(3, n)), routetest.Draw(t, addr(3, n)), 1, routeset.Probed)
+		}
+		set.Refreeze()
+		a := atlas.Draw(table, []*routeset.Set{set}, func(route.Addr) route.ASN { return 0 }, func() {})
+		for _, c := range new(watch.Dealer).Links(set.Tree(), a, 1, 100, true, rand.New(rand.NewPCG(1, 1)), func() {}) {
+			r, _ := set.Route(c.Dest, nil)
+			if ttl := int(c.TTLs[0]); c.Hop == 0 || table.Hop(c.Hop) != r.At(ttl) || c.TTLs != spend.Onward(r, ttl) {
+				t.Fatalf("%+v is dealt for %v", c, r)
+			}
+		}
+	})
 }
