@@ -50,17 +50,13 @@ func answering(hops []Addr) []Addr {
 func Diff(prev, next Route) []Zone {
 	var zones []Zone
 	a, b := prev.Hops, next.Hops
-	z := Zone{}
 	for i, j := 0, 0; ; {
-		ended := i == len(a) || j == len(b)
-		if !ended && (a[i] == b[j] || !a[i].Answers() || !b[j].Answers()) {
-			if a[i] == b[j] && a[i].Answers() {
-				z = Zone{Branch: a[i], OldAt: i + 1, NewAt: j + 1}
-			}
-			i, j = i+1, j+1
-			continue
+		run, shared := matching(a[i:], b[j:])
+		var z Zone
+		if shared > 0 {
+			z = Zone{Branch: a[i+shared-1], OldAt: i + shared, NewAt: j + shared}
 		}
-		if ended && !endsDiffer(prev, next, len(a)-i, len(b)-j) {
+		if i, j = i+run, j+run; (i == len(a) || j == len(b)) && !endsDiffer(prev, next, len(a)-i, len(b)-j) {
 			return append(zones, turnabout(prev, next, len(a)-i == len(b)-j)...)
 		}
 		i, j = meet(a, b, z.OldAt, z.NewAt)
@@ -70,8 +66,26 @@ func Diff(prev, next Route) []Zone {
 		}
 		z.Join = a[i]
 		zones = append(zones, z)
-		z = Zone{}
 	}
+}
+
+// Alike reports whether Diff would find no zone, and makes no garbage.
+func Alike(prev, next Route) bool {
+	run, _ := matching(prev.Hops, next.Hops)
+	prevRest, nextRest := len(prev.Hops)-run, len(next.Hops)-run
+	return min(prevRest, nextRest) == 0 && !endsDiffer(prev, next, prevRest, nextRest) && turnabout(prev, next, prevRest == nextRest) == nil
+}
+
+// matching counts the hops that match from the start, and those up to the last of them that answers in both.
+func matching(a, b []Addr) (run, shared int) {
+	for ; run < len(a) && run < len(b); run++ {
+		if both := a[run].Answers() && b[run].Answers(); both && a[run] != b[run] {
+			break
+		} else if both {
+			shared = run + 1
+		}
+	}
+	return run, shared
 }
 
 // endsDiffer reports whether one route is known to end while the other has hops to go.

@@ -122,7 +122,7 @@ func (f *fold) placeAll(table *routeset.Table, vp *shard.VantagePoint, samples [
 	table.WarmDests(dests)
 	for i, dest := range dests {
 		if d, ok := table.DestOf(dest); ok {
-			wants, known = append(wants, routeset.Want{Set: vp.Routes, Dest: d}), append(known, &samples[i])
+			wants, known = append(wants, routeset.Want{Set: vp.Routes, Dest: d, TTL: max(int(samples[i].ttl), 1)}), append(known, &samples[i])
 		}
 	}
 	routeset.Warm(wants)

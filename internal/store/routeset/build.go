@@ -1,7 +1,6 @@
 package routeset
 
 import (
-	"math"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -90,7 +89,7 @@ type extent struct {
 func (b *draft) freeze(table *Table, hops int) *Tree {
 	own, size := b.measure()
 	t := b.emptyTree(table, hops, int(size[0].nodes))
-	t.end.put(0, uint32(t.nodes))
+	t.putSize(0, Node(t.nodes))
 	t.first.put(uint32(t.nodes), uint32(t.paths))
 
 	placed := make([]Node, len(b.edges))
@@ -108,7 +107,7 @@ func (b *draft) freeze(table *Table, hops int) *Tree {
 		t.hop.put(uint32(n), uint32(e.hop))
 		t.parent.put(uint32(n), uint32(parent))
 		t.depth.put(uint32(n), uint32(uint8(t.Depth(parent)+1)))
-		t.end.put(uint32(n), uint32(n+size[i].nodes))
+		t.putSize(n, size[i].nodes)
 		t.first.put(uint32(n), uint32(at.paths))
 	}
 	for _, path := range slices.Backward(b.paths) {
@@ -132,7 +131,7 @@ func (b *draft) emptyTree(table *Table, hops, nodes int) *Tree {
 	}
 	t := &Tree{
 		table: table, nodes: nodes, paths: len(b.paths),
-		hop: holding(hops), parent: holding(nodes), depth: holding(math.MaxUint8), end: holding(nodes), first: holding(len(b.paths)),
+		hop: holding(hops), parent: holding(nodes), depth: holding(b.deepest()), size: holding(mostSize), first: holding(len(b.paths)),
 		dest: holding(int(most.dest)), leaf: holding(nodes), ending: holding(int(most.ending)),
 		pos: holding(len(b.paths)), places: make([]uint32, most.dest/pageSize+1),
 	}
@@ -144,9 +143,18 @@ func (b *draft) emptyTree(table *Table, hops, nodes int) *Tree {
 		}
 	}
 	pack(int(pages*pageSize), &t.pos)
-	pack(t.nodes+1, &t.hop, &t.parent, &t.depth, &t.end, &t.first)
+	pack(t.nodes+1, &t.hop, &t.parent, &t.depth, &t.size, &t.first)
 	pack(t.paths, &t.dest, &t.leaf, &t.ending)
 	return t
+}
+
+// deepest returns the greatest depth of a node.
+func (b *draft) deepest() int {
+	depths := make([]uint8, len(b.edges))
+	for i := 1; i < len(b.edges); i++ {
+		depths[i] = depths[b.edges[i].parent] + 1
+	}
+	return int(slices.Max(depths))
 }
 
 // measure counts each node's own paths, and the paths and used nodes of its subtree.
@@ -197,12 +205,17 @@ func (t *Tree) indexHops(hops int) {
 	}
 	keys = sortByHop(keys, hops)
 	t.byHop, t.runs = make([]Node, 0, len(keys)), make([]run, hops/hopsPerRun+2)
+	t.firsts = make([]uint64, len(keys)/64+1)
+	markFirst := func() { t.firsts[len(t.byHop)/64] |= 1 << (len(t.byHop) % 64) }
 	var lastHop HopID
 	var lastEnd Node
 	for i, key := range keys {
 		n, hop := Node(key), HopID(key>>32)
 		if hop == lastHop && n < lastEnd {
 			continue
+		}
+		if hop != lastHop {
+			markFirst()
 		}
 		t.byHop, lastHop = append(t.byHop, n), hop
 		t.runs[hop/hopsPerRun].present |= 1 << (hop % hopsPerRun)
@@ -211,6 +224,7 @@ func (t *Tree) indexHops(hops int) {
 			lastEnd = t.End(n)
 		}
 	}
+	markFirst()
 	for i := 1; i < len(t.runs); i++ {
 		t.runs[i].start += t.runs[i-1].start
 	}

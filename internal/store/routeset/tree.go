@@ -1,9 +1,9 @@
 package routeset
 
 import (
+	"math"
 	"math/bits"
 	"slices"
-	"sort"
 
 	"changewatch.dev/changewatch/internal/route"
 )
@@ -20,7 +20,9 @@ type Tree struct {
 
 	nodes, paths int
 	// These are by Node. first has one more entry than there are nodes.
-	hop, parent, depth, end, first column
+	hop, parent, depth, size, first column
+	// size counts a subtree's nodes. It is zero for the few that have too many for it, and ends has their End, by Node.
+	ends Map[Node]
 	// These are by Pos.
 	dest, leaf, ending column
 
@@ -31,6 +33,8 @@ type Tree struct {
 	byHop []Node // the answering nodes by hop, less those below another of the same hop
 	// runs is a directory of byHop. A search of the whole would wait for memory some thirty times.
 	runs []run
+	// firsts has a bit for each place in byHop at which a hop begins, and one for its end.
+	firsts []uint64
 }
 
 // run is where in byHop some consecutive hop numbers start, with a bit for each that is there.
@@ -57,7 +61,23 @@ func (t *Tree) Parent(n Node) Node { return Node(t.parent.get(uint32(n))) }
 func (t *Tree) Depth(n Node) int { return int(t.depth.get(uint32(n))) }
 
 // End returns the first node after n's subtree.
-func (t *Tree) End(n Node) Node { return Node(t.end.get(uint32(n))) }
+func (t *Tree) End(n Node) Node {
+	if size := t.size.get(uint32(n)); size != 0 {
+		return n + Node(size)
+	}
+	end, _ := t.ends.Get(Dest(n))
+	return end
+}
+
+const mostSize = math.MaxUint8
+
+func (t *Tree) putSize(n, size Node) {
+	if size <= mostSize {
+		t.size.put(uint32(n), uint32(size))
+	} else {
+		t.ends.Set(Dest(n), n+size)
+	}
+}
 
 func (t *Tree) firstPath(n Node) Pos { return Pos(t.first.get(uint32(n))) }
 
@@ -112,13 +132,23 @@ func (t *Tree) FindID(id HopID) []Node {
 	if i+1 >= len(t.runs) || t.runs[i].present&bit == 0 {
 		return nil
 	}
-	// Each of the run's other hops has a node at least, and most have no more.
 	r := t.runs[i]
-	before, after := bits.OnesCount32(r.present&(bit-1)), bits.OnesCount32(r.present&^(bit<<1-1))
-	nodes := t.byHop[int(r.start)+before : int(t.runs[i+1].start)-after]
-	nodes = nodes[sort.Search(len(nodes)-1, func(i int) bool { return t.HopID(nodes[i]) >= id }):]
-	n := 1 + sort.Search(len(nodes)-1, func(i int) bool { return t.HopID(nodes[i+1]) > id })
-	return nodes[:n:n]
+	lo := t.firstFrom(int(r.start), bits.OnesCount32(r.present&(bit-1)))
+	hi := t.firstFrom(lo+1, 0)
+	return t.byHop[lo:hi:hi]
+}
+
+// firstFrom returns the first place in byHop from one on at which a hop begins, passing over so many.
+func (t *Tree) firstFrom(place, skip int) int {
+	i := place / 64
+	word := t.firsts[i] &^ (1<<(place%64) - 1)
+	for ; skip >= bits.OnesCount64(word); i, word = i+1, t.firsts[i+1] {
+		skip -= bits.OnesCount64(word)
+	}
+	for range skip {
+		word &= word - 1
+	}
+	return i*64 + bits.TrailingZeros64(word)
 }
 
 // Route builds a path's route in buf.

@@ -150,7 +150,7 @@ func (a *applier) settle(f Fate) *waitingChange {
 func (a *applier) noteFate(f Fate) {
 	vp, d := a.VP(f.Change.VP), f.Change.Dest
 	a.freezePath(vp, d)
-	c := vp.course(d)
+	c := vp.passingCourse(d)
 	if i := c.find(f.Change.At); i > 0 {
 		if c[i].fate = f.Kind; f.Kind == InEvent {
 			c[i].event = f.Event
@@ -182,7 +182,7 @@ func (a *applier) noteStrays(fates []Fate) {
 		}
 		vp, d := a.VP(f.Change.VP), f.Change.Dest
 		if len(a.closedSince(f.Change.At.Add(-traceSpan))) > 0 || f.Change.At <= a.lastUndone { // or else the course need not be read
-			a.recastUndos(vp, d, vp.course(d), f.Change.At, f.Event)
+			a.recastUndos(vp, d, vp.passingCourse(d), f.Change.At, f.Event)
 		}
 		if l := a.Event(f.Event); l == nil || l.Closed {
 			a.strays[f.Event] = append(a.strays[f.Event], f.Change)

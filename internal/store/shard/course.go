@@ -69,9 +69,24 @@ const (
 // course returns a path's course. Its last leg has no time if the path has no route.
 func (v *VantagePoint) course(d routeset.Dest) course {
 	record := v.courses.get(d)
-	c := make(course, 1, 1+min(len(record), 2)) // most paths have no record
+	return v.readCourse(d, record, make(course, 1, 1+min(len(record), 2)), func() []route.Addr { return nil }) // most paths have no record
+}
+
+// passingCourse is course in the shard's room, and so is good only until the next. It is not for readers.
+func (v *VantagePoint) passingCourse(d routeset.Dest) course {
+	room, used := v.room, 0
+	return v.readCourse(d, v.courses.get(d), append(room.legs[:0], leg{}), func() []route.Addr {
+		if used++; used > len(room.hops) {
+			return nil
+		}
+		return room.hops[used-1][:0]
+	})
+}
+
+// readCourse begins with one empty leg. buf gives the room for each route, or nil.
+func (v *VantagePoint) readCourse(d routeset.Dest, record []byte, c course, buf func() []route.Addr) course {
 	for in := blob.NewReader(record); in.More(); {
-		c[len(c)-1].route, c[len(c)-1].at = v.readRoute(&in, d), route.Time(in.Int())
+		c[len(c)-1].route, c[len(c)-1].at = v.readRouteInto(&in, d, buf()), route.Time(in.Int())
 		next := leg{began: c[len(c)-1].at + route.Time(in.Int()), how: arrival(in.Uint()), fate: FateKind(in.Uint())}
 		next.event, next.closed = event.ID(in.Uint()), route.Time(in.Int())
 		flags := in.Uint()
@@ -80,7 +95,7 @@ func (v *VantagePoint) course(d routeset.Dest) course {
 		c = append(c, next)
 	}
 	last := &c[len(c)-1]
-	last.route, _ = v.Routes.Route(d, nil)
+	last.route, _ = v.Routes.Route(d, buf())
 	last.at, _ = v.Routes.Times(d)
 	return c
 }
@@ -118,8 +133,12 @@ func (v *VantagePoint) writeRoute(w *blob.Writer, d routeset.Dest, r route.Route
 }
 
 func (v *VantagePoint) readRoute(in *blob.Reader, d routeset.Dest) route.Route {
-	ending := routeset.Ending(in.Uint())
-	return ending.Join(readHops(in, v.table, nil, 1), v.table.Addr(d))
+	return v.readRouteInto(in, d, nil)
+}
+
+func (v *VantagePoint) readRouteInto(in *blob.Reader, d routeset.Dest, buf []route.Addr) route.Route {
+	ending, n := routeset.Ending(in.Uint()), in.Len()
+	return ending.Join(appendHops(slices.Grow(buf, n+1), in, v.table, n), v.table.Addr(d))
 }
 
 // find returns the index of the leg that began at a time, or less than one.
@@ -167,7 +186,7 @@ func (v *VantagePoint) datedByImport(d routeset.Dest, c course, i int) bool {
 
 func (a *applier) addLeg(v *VantagePoint, d routeset.Dest, held *sample, next leg) {
 	next.afterImport = held.source != routeset.Probed && a.Follows(roster.SecondVersion)
-	c := v.course(d)
+	c := v.passingCourse(d)
 	c[len(c)-1].route, c[len(c)-1].at = held.Route, held.At
 	if c = append(c, next); len(c) > longestCourse {
 		c = v.needed(d, c, c[len(c)-longestCourse].began)

@@ -206,17 +206,25 @@ func (a *applier) writePage(c closingAccount) {
 	dests := onPage(c.unfrozen, page)
 	c.vp.warmPaths(dests)
 	a.frozen++
-	for _, d := range dests {
-		a.freezePath(c.vp, d)
-	}
-	var w blob.Writer
-	for _, d := range onPage(&fixed.paths, page) {
+	w := &a.room.page
+	*w = (*w)[:0]
+	add := func(d routeset.Dest, record []byte) {
 		w.Uint(uint64(d % pageSpan))
-		w.Bytes(fixed.get(d))
-		fixed.put(d, nil)
+		w.Bytes(record)
 	}
-	if len(w) > 0 {
-		a.write.Set(c.ledger.pageKey(c.vp, page), w)
+	// The moves that were fixed earlier go in their places among the rest.
+	dests = append(dests, onPage(&fixed.paths, page)...)
+	slices.Sort(dests)
+	for _, d := range dests {
+		if record := fixed.get(d); record != nil {
+			add(d, record)
+			fixed.put(d, nil)
+		} else {
+			a.fixMoves(c.vp, d, c.account, add)
+		}
+	}
+	if len(*w) > 0 {
+		a.write.Set(c.ledger.pageKey(c.vp, page), *w)
 	}
 	if c.ledger.revised = a.version; !c.unfrozen.IsEmpty() || !fixed.paths.IsEmpty() {
 		return
@@ -246,30 +254,40 @@ func (a *applier) freezeAny(vp *VantagePoint, paths *roaring.Bitmap) {
 
 // freezePath fixes a path's moves in the rounds that have closed. It must come before any change to its route, course or doubts.
 func (a *applier) freezePath(vp *VantagePoint, d routeset.Dest) {
-	if !vp.awaitsFreezing(d) {
-		return
+	if vp.awaitsFreezing(d) {
+		a.fixMoves(vp, d, nil, nil)
 	}
+}
+
+// fixMoves gives the move in the account whose page is being written, if any, to add. The others wait for their pages.
+func (a *applier) fixMoves(vp *VantagePoint, d routeset.Dest, written *account, add func(routeset.Dest, []byte)) {
 	// Ending one round's move changes the course that another's is read from, so all are read first.
-	ends := make([]ending, 0, 4)
+	ends, course := make([]ending, 0, 4), vp.passingCourse(d)
 	for _, c := range vp.closing {
 		if !c.unfrozen.CheckedRemove(uint32(d)) {
 			continue
 		}
-		mv, course, old, next := a.moveOf(mover(c), d)
+		mv, old, next := a.moveAlong(mover(c), d, course)
 		if len(course) > 1 || vp.suspicions.single.has(d) {
 			ends = append(ends, ending{c.ledger, d, old, next, mv.state.Reported()})
 		}
 		if mv.state != ledger.None && c.ledger.ClosedAs != event.Merged {
 			record := vp.draft()
-			vp.writeMove(record, d, mv)
-			c.freezing.fixed.put(d, *record)
+			if vp.writeMove(record, d, mv); c.account == written {
+				add(d, *record)
+			} else {
+				c.freezing.fixed.put(d, *record)
+			}
 		}
 		c.ledger.revised = a.version
 		a.frozen++
 	}
 	vp.unfrozen.Set(d, false)
-	for _, e := range ends {
-		vp.end(e)
+	for i, e := range ends {
+		if i > 0 {
+			course = vp.passingCourse(d)
+		}
+		vp.end(e, course)
 	}
 }
 
@@ -305,12 +323,12 @@ func (l *EventLedger) detourDoubt(c course, old int) suspicion {
 	return doubt
 }
 
-func (v *VantagePoint) end(e ending) {
-	l, d, c := e.ledger, e.dest, v.course(e.dest)
+func (v *VantagePoint) end(e ending, c course) {
+	l, d := e.ledger, e.dest
 	r, doubt := c[len(c)-1].route, l.detourDoubt(c, e.old)
 	// The hops that the trace of a proven detour only carried are no surer for the undo.
 	if l.ClosedAs == event.Undone && (doubt.ttls == 0 || l.Account(v).State(d) != ledger.Changed) {
-		v.liftReport(d, l.roundID())
+		v.liftReportOn(d, r, l.roundID())
 	}
 	v.suspect(d, r, doubt)
 	if e.next > e.old && c[e.next].event != l.ID && l.Spares(c[e.old].route, c[e.next].route) {

@@ -94,7 +94,7 @@ func (a *applier) attach(l *EventLedger, vp *VantagePoint, paths *roaring.Bitmap
 	l.enrol(vp)
 	m, proven, fresh := l.mover(vp), roaring.New(), roaring.New()
 	for d := range vp.warmed(paths) {
-		c := vp.course(d)
+		c := vp.passingCourse(d)
 		if l.reclaim(c) {
 			vp.setCourse(d, c)
 		}

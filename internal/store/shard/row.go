@@ -117,7 +117,7 @@ func timeKey(t route.Time) []byte { return order.AppendUint64(nil, uint64(t))[8-
 func (v *VantagePoint) repeatsSince(d routeset.Dest, at route.Time) route.Time {
 	since := max(spanOf(at), v.Closings.sparedUntil(d, at))
 	if v.courses.has(d) {
-		c := v.course(d)
+		c := v.passingCourse(d)
 		since = max(since, c[len(c)-1].began)
 	}
 	return since
@@ -246,7 +246,10 @@ func readHops(in *blob.Reader, table *routeset.Table, before []route.Addr, room 
 	if len(before)+n+room == 0 {
 		return nil
 	}
-	hops := append(make([]route.Addr, 0, len(before)+n+room), before...)
+	return appendHops(append(make([]route.Addr, 0, len(before)+n+room), before...), in, table, n)
+}
+
+func appendHops(hops []route.Addr, in *blob.Reader, table *routeset.Table, n int) []route.Addr {
 	for range n {
 		hops = append(hops, table.Hop(routeset.HopID(in.Below(table.Hops()))))
 	}

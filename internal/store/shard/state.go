@@ -14,7 +14,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/store/blob"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/kv"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -87,8 +86,7 @@ type State struct {
 
 	saved savedState
 	spare Saves
-	// draft is room for a record that is about to be copied.
-	draft blob.Writer
+	room  room
 }
 
 // New returns an empty shard. Questions about the past need rows, which Load provides.

@@ -284,7 +284,7 @@ func (v *VantagePoint) passSuspicions(paths *roaring.Bitmap, from, to roundID) {
 // strayed returns the TTLs at which replies would show that a path is still on next, and not back on old.
 func strayed(old, next route.Route) (ttls probe.TTLSet) {
 	for i, hop := range next.Hops {
-		if hop.Answers() && !old.Crosses(hop) {
+		if hop != old.At(i+1) && hop.Answers() && !old.Crosses(hop) {
 			ttls.Add(i + 1)
 		}
 	}
@@ -319,6 +319,10 @@ func shifted(ttls probe.TTLSet, old, next route.Route) (now probe.TTLSet) {
 // liftReport lifts the suspicion that a round cast on a path by reporting it.
 func (v *VantagePoint) liftReport(d routeset.Dest, round roundID) {
 	r, _ := v.Routes.Route(d, make([]route.Addr, 0, route.MaxHops+1))
+	v.liftReportOn(d, r, round)
+}
+
+func (v *VantagePoint) liftReportOn(d routeset.Dest, r route.Route, round roundID) {
 	v.reviseSuspicions(d, r, func(s suspicion) suspicion {
 		if s.report == round {
 			s.ttls = 0

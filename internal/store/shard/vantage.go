@@ -8,7 +8,6 @@ import (
 
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/route"
-	"changewatch.dev/changewatch/internal/store/blob"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/watched"
@@ -40,7 +39,7 @@ type VantagePoint struct {
 
 	table   *routeset.Table
 	undone  *sites         // the shard's
-	room    *blob.Writer   // the shard's draft
+	room    *room          // the shard's
 	ledgers []*EventLedger // the open ones with an account here, by ID
 	// holdings has those, and the closed ones that are in memory.
 	holdings holdings
@@ -84,17 +83,11 @@ func (v *VantagePoint) Ledgers() []*EventLedger { return v.ledgers }
 // Imports changes whenever paths or routes do, other than by a result. It is not stored.
 func (v *VantagePoint) Imports() uint64 { return v.imports }
 
-// draft returns an empty record, which is good until the next. It is not for readers.
-func (v *VantagePoint) draft() *blob.Writer {
-	*v.room = (*v.room)[:0]
-	return v.room
-}
-
 // addVP returns a vantage point, adding it or bringing it back if need be.
 func (s *State) addVP(name route.VP) *VantagePoint {
 	vp := s.VP(name)
 	if vp == nil {
-		vp = &VantagePoint{Name: name, Index: len(s.vps), Routes: routeset.New(s.table), table: s.table, undone: &s.undone, room: &s.draft, pathGaps: newPathGaps()}
+		vp = &VantagePoint{Name: name, Index: len(s.vps), Routes: routeset.New(s.table), table: s.table, undone: &s.undone, room: &s.room, pathGaps: newPathGaps()}
 		vp.notes = notes{doubts: newDoubts(), detoured: roaring.New(), outdated: roaring.New()}
 		s.vps, s.byName[name] = append(s.vps, vp), vp
 	}
