@@ -25,12 +25,15 @@ func (a *Account) Since(version uint64) Delta {
 	if a.Version <= version {
 		return delta
 	}
-	var moved *roaring.Bitmap
 	if delta.Reset = a.books == nil || version == 0 || version < a.books.trail.floor; delta.Reset {
-		moved = a.In()
-	} else {
-		moved = a.books.trail.since(version)
+		for s, n := range a.Counts() {
+			if n > 0 {
+				delta.Paths[s] = a.In(State(s))
+			}
+		}
+		return delta
 	}
+	moved := a.books.trail.since(version)
 	for s, n := range a.Counts() {
 		if n > 0 && moved.Intersects(a.Paths(State(s))) {
 			delta.Paths[s] = roaring.And(moved, a.Paths(State(s)))

@@ -50,7 +50,7 @@ func Warm(wants []Want) {
 		some := wants[:min(len(wants), inStep)]
 		for i, w := range some {
 			b.stamps[i] = w.Set.stamps.get(w.Dest)
-			if int(w.Dest) < w.Set.table.Dests() {
+			if w.TTL == 0 && int(w.Dest) < w.Set.table.Dests() {
 				b.last ^= w.Set.table.Addr(w.Dest)[0]
 			}
 			b.marks[i] = w.Set.saved.restamped.words.get(w.Dest/64) | w.Set.overlay.held.words.get(w.Dest/64)
@@ -124,7 +124,9 @@ func (b *batch) read(wants []Want) {
 	for i := range chains {
 		if c := &chains[i]; c.tree != nil {
 			c.depth, c.base = int32(c.tree.Depth(c.at)), used
-			used, longest = used+c.depth, max(longest, c.depth)
+			if used, longest = used+c.depth, max(longest, c.depth-c.ttl+1); c.ttl > c.depth {
+				b.last ^= c.tree.table.Addr(wants[i].Dest)[0]
+			}
 		}
 	}
 	b.hops = slices.Grow(b.hops[:0], int(used))[:used]

@@ -251,7 +251,7 @@ func (s *State) load(value []byte) error {
 	maps.Copy(s.strays, h.Strays)
 	maps.Copy(s.oldest, h.Oldest)
 	s.varying, s.lost = mapHops(h.Varying), mapHops(h.Lost)
-	s.sieveVarying()
+	s.remarkVarying()
 	for _, w := range h.Undecided {
 		s.undecided.add(w)
 	}

@@ -253,7 +253,7 @@ func (a *applier) tidy() {
 		for _, hops := range [...]map[SeenHop]route.Time{a.varying, a.lost} {
 			maps.DeleteFunc(hops, func(_ SeenHop, until route.Time) bool { return until <= a.now })
 		}
-		a.sieveVarying()
+		a.remarkVarying()
 		*cur = sweepCursor{Due: a.now.Add(sweepEvery)}
 	}
 }

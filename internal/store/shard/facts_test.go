@@ -304,7 +304,7 @@ func TestWhatHasExpiredIsFreed(t *testing.T) {
 	f.apply(Entry{Now: second(3600)})
 	f.want([]int{len(f.VP("vp").courses.log), len(f.VP("vp").suspicions.single.log), len(f.strays), len(f.closed), len(f.varying)}, "[0 0 0 0 0]")
 	h := f.VP("vp").holdings
-	f.want([]any{h.narrow, h.wide, slices.Max(h.sieve[:])}, "[[] [] 0]")
+	f.want([]any{h.narrow, h.wide, slices.Max(h.hashes[:])}, "[[] [] 0]")
 }
 
 func TestAZonesOtherPathsGetAStateThatItsFateBearsOut(t *testing.T) {

@@ -155,6 +155,11 @@ func (l *EventLedger) awaitFreezing() {
 		if acc.unfrozen == nil {
 			continue
 		}
+		var taken uint32
+		for _, c := range acc.vp.closing {
+			taken |= c.bit
+		}
+		acc.bit = acc.vp.closingSieve.add(acc.unfrozen, taken)
 		acc.vp.unfrozen.AddAll(acc.unfrozen)
 		acc.freezing = cmp.Or(acc.freezing, &freezing{})
 		for _, o := range l.pinned {
@@ -263,8 +268,9 @@ func (a *applier) freezePath(vp *VantagePoint, d routeset.Dest) {
 func (a *applier) fixMoves(vp *VantagePoint, d routeset.Dest, written *account, add func(routeset.Dest, []byte)) {
 	// Ending one round's move changes the course that another's is read from, so all are read first.
 	ends, course := make([]ending, 0, 4), vp.passingCourse(d)
+	near := vp.closingSieve.of(d)
 	for _, c := range vp.closing {
-		if !c.unfrozen.CheckedRemove(uint32(d)) {
+		if c.bit&near == 0 || !c.unfrozen.CheckedRemove(uint32(d)) {
 			continue
 		}
 		mv, old, next := a.moveAlong(mover(c), d, course)

@@ -20,8 +20,8 @@ type holdings struct {
 	// narrow lists, by path, each one that was ever put in a small account. wide has the other rounds.
 	narrow []holding
 	wide   []*EventLedger
-	// sieve has a bit for the hash of each path in narrow. A search of that waits for memory at each step.
-	sieve [64]uint64
+	// hashes has a bit for the hash of each path in narrow. A search of that waits for memory at each step.
+	hashes [64]uint64
 }
 
 type holding struct {
@@ -43,7 +43,7 @@ func (h *holdings) add(l *EventLedger, had int, paths *roaring.Bitmap) {
 		for d := range routeset.Dests(paths) {
 			if i, listed := h.listed(d); !slices.Contains(listed, holding{d, l}) {
 				h.narrow = slices.Insert(h.narrow, i, holding{d, l})
-				h.sieve[sieveBit(d)/64] |= 1 << (sieveBit(d) % 64)
+				h.hashes[hashBit(d)/64] |= 1 << (hashBit(d) % 64)
 			}
 		}
 	}
@@ -51,14 +51,14 @@ func (h *holdings) add(l *EventLedger, had int, paths *roaring.Bitmap) {
 
 func (h *holdings) remove(l *EventLedger) {
 	h.narrow = slices.DeleteFunc(h.narrow, func(x holding) bool { return x.ledger == l })
-	clear(h.sieve[:])
+	clear(h.hashes[:])
 	for _, x := range h.narrow {
-		h.sieve[sieveBit(x.dest)/64] |= 1 << (sieveBit(x.dest) % 64)
+		h.hashes[hashBit(x.dest)/64] |= 1 << (hashBit(x.dest) % 64)
 	}
 	h.wide = slices.DeleteFunc(h.wide, func(o *EventLedger) bool { return o == l })
 }
 
-func sieveBit(d routeset.Dest) uint32 { return uint32(d) * 0x9e3779b9 >> 20 }
+func hashBit(d routeset.Dest) uint32 { return uint32(d) * 0x9e3779b9 >> 20 }
 
 func (h *holdings) listed(d routeset.Dest) (first int, _ []holding) {
 	first = sort.Search(len(h.narrow), func(i int) bool { return h.narrow[i].dest >= d })
@@ -71,7 +71,7 @@ func (h *holdings) listed(d routeset.Dest) (first int, _ []holding) {
 
 // of appends, in no particular order, those of the rounds that may hold a path which pass a test.
 func (h *holdings) of(found []*EventLedger, d routeset.Dest, wanted func(*EventLedger) bool) []*EventLedger {
-	if h.sieve[sieveBit(d)/64]>>(sieveBit(d)%64)&1 != 0 {
+	if h.hashes[hashBit(d)/64]>>(hashBit(d)%64)&1 != 0 {
 		_, listed := h.listed(d)
 		for _, x := range listed {
 			if wanted(x.ledger) {

@@ -75,6 +75,8 @@ type account struct {
 	unfrozen *roaring.Bitmap
 	// freezing is set for as long.
 	freezing *freezing
+	// bit is that of unfrozen in the vantage point's sieve.
+	bit uint32
 }
 
 func (acc *account) keepInMind(paths *roaring.Bitmap) {

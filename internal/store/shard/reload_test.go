@@ -113,6 +113,7 @@ var stateForms = storetest.Forms{
 	"shard.State.spare": nil, "shard.State.books": nil, "shard.State.old": nil, "shard.past.lagging": nil, "shard.VantagePoint.imports": nil,
 	"shard.holdings": nil, "shard.changeIndex": nil, "shard.departures": nil, "routeset.Marks": nil,
 	"shard.State.room": nil, "shard.VantagePoint.room": nil, "shard.State.mayVary": nil,
+	"shard.sieve": nil, "shard.batchSuspicion.bit": nil, "shard.account.bit": nil,
 
 	// These lead back to what is compared elsewhere.
 	"shard.EventLedger.shard": nil, "shard.VantagePoint.table": nil, "shard.State.byName": nil,

@@ -165,7 +165,7 @@ func (v *VantagePoint) dueSuspicions(d routeset.Dest) (all []suspicion) {
 		return nil
 	}
 	for _, c := range v.closing {
-		if c.unfrozen.Contains(uint32(d)) {
+		if c.bit&v.closingSieve.of(d) != 0 && c.unfrozen.Contains(uint32(d)) {
 			course := v.course(d)
 			if s := c.ledger.detourDoubt(course, c.ledger.oldLeg(course, c.proof(d))); s.ttls != 0 {
 				all = append(all, s)

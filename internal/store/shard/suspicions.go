@@ -42,6 +42,8 @@ type batchSuspicion struct {
 	paths *roaring.Bitmap
 	// sites are the hops in question after a detour. They are in order, and never modified.
 	sites []route.Addr
+	// bit is its own in the sieve.
+	bit uint32
 }
 
 // on returns the suspicion with all of a route in question.
@@ -110,6 +112,7 @@ type suspicions struct {
 	batches []*batchSuspicion
 	// batched has every path of theirs.
 	batched routeset.Marks
+	sieve   sieve
 }
 
 func (s suspicion) write(w *blob.Writer) {
@@ -137,8 +140,9 @@ func (ss *suspicions) appendOf(all []suspicion, d routeset.Dest, r route.Route) 
 	if !ss.batched.Has(d) {
 		return all
 	}
+	near := ss.sieve.of(d)
 	for _, b := range ss.batches {
-		if b.paths.Contains(uint32(d)) {
+		if b.bit&near != 0 && b.paths.Contains(uint32(d)) {
 			all = append(all, b.on(r))
 		}
 	}
@@ -161,7 +165,10 @@ func (v *VantagePoint) setSuspicions(d routeset.Dest, all []suspicion) {
 	}
 	if ss.single.put(d, *w); ss.batched.Has(d) {
 		ss.batched.Set(d, false)
-		ss.dropBatches(func(b *batchSuspicion) bool { return b.paths.CheckedRemove(uint32(d)) && b.paths.IsEmpty() })
+		near := ss.sieve.of(d)
+		ss.dropBatches(func(b *batchSuspicion) bool {
+			return b.bit&near != 0 && b.paths.CheckedRemove(uint32(d)) && b.paths.IsEmpty()
+		})
 	}
 }
 
@@ -181,9 +188,15 @@ func (ss *suspicions) dropBatches(drop func(*batchSuspicion) bool) {
 }
 
 func (ss *suspicions) addBatch(b batchSuspicion) {
-	if !b.paths.IsEmpty() {
-		ss.batches, ss.single.unsaved = append(ss.batches, &b), true
+	if b.paths.IsEmpty() {
+		return
 	}
+	var taken uint32
+	for _, o := range ss.batches {
+		taken |= o.bit
+	}
+	b.bit = ss.sieve.add(b.paths, taken)
+	ss.batches, ss.single.unsaved = append(ss.batches, &b), true
 	ss.batched.AddAll(b.paths)
 }
 

@@ -42,8 +42,9 @@ type VantagePoint struct {
 	room    *room          // the shard's
 	ledgers []*EventLedger // the open ones with an account here, by ID
 	// holdings has those, and the closed ones that are in memory.
-	holdings holdings
-	closing  []closingAccount
+	holdings     holdings
+	closing      []closingAccount
+	closingSieve sieve
 	// unfrozen has the paths that those have yet to freeze. claimed has all that the open ones have claimed, and some others.
 	unfrozen, claimed routeset.Marks
 

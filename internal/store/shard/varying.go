@@ -40,7 +40,7 @@ func (s *State) Lost(vp *VantagePoint, hop route.Addr) bool {
 func (a *applier) noteVarying(h SeenHop) {
 	if h.Hop.Answers() {
 		a.varying[h] = a.now.Add(VariesFor)
-		a.sieve(h.Hop)
+		a.markVarying(h.Hop)
 	}
 }
 
@@ -51,16 +51,16 @@ func (s *State) hashVaries(hop route.Addr) bool {
 	return s.mayVary[bit/64]>>(bit%64)&1 != 0
 }
 
-func (s *State) sieve(hop route.Addr) {
+func (s *State) markVarying(hop route.Addr) {
 	bit := hashOf(hop) * varyingBits >> 32
 	s.mayVary[bit/64] |= 1 << (bit % 64)
 }
 
-// sieveVarying leaves only the bits of the hops that are listed now.
-func (s *State) sieveVarying() {
+// remarkVarying leaves only the bits of the hops that are listed now.
+func (s *State) remarkVarying() {
 	clear(s.mayVary[:])
 	for h := range s.varying {
-		s.sieve(h.Hop)
+		s.markVarying(h.Hop)
 	}
 }
 
