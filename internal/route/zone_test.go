@@ -2,6 +2,7 @@ package route_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -108,6 +109,22 @@ func TestSpellingsOfAnAddressAreOneHop(t *testing.T) {
 		b, errB := route.ParseAddr(pair[1])
 		if errA != nil || errB != nil || a != b || a.String() != pair[1] {
 			t.Errorf("%s and %s gave %v (%v) and %v (%v)", pair[0], pair[1], a, errA, b, errB)
+		}
+	}
+}
+
+func TestRoutesAreAlikeJustWhenTheyHaveNoZone(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	draw := func() (r route.Route) {
+		for range rng.IntN(5) {
+			r.Hops = append(r.Hops, route.Addr{15: byte(rng.IntN(3))})
+		}
+		r.Stop = route.Stop(rng.IntN(int(route.TooLong) + 1))
+		return r
+	}
+	for range 100_000 {
+		if a, b := draw(), draw(); route.Alike(a, b) != (len(route.Diff(a, b)) == 0) {
+			t.Fatalf("%v and %v have the zones %v", a, b, route.Diff(a, b))
 		}
 	}
 }

@@ -117,7 +117,8 @@ func (b *draft) freeze(table *Table, hops int) *Tree {
 		t.dest.put(uint32(p), uint32(path.dest))
 		t.leaf.put(uint32(p), uint32(n))
 		t.ending.put(uint32(p), uint32(path.ending))
-		t.pos.put(t.slot(path.dest), uint32(p+1))
+		slot, _ := t.slot(path.dest)
+		t.pos.put(slot, uint32(p+1))
 	}
 	t.indexHops(hops)
 	return t
@@ -133,16 +134,18 @@ func (b *draft) emptyTree(table *Table, hops, nodes int) *Tree {
 		table: table, nodes: nodes, paths: len(b.paths),
 		hop: holding(hops), parent: holding(nodes), depth: holding(b.deepest()), size: holding(mostSize), first: holding(len(b.paths)),
 		dest: holding(int(most.dest)), leaf: holding(nodes), ending: holding(int(most.ending)),
-		pos: holding(len(b.paths)), places: make([]uint32, most.dest/pageSize+1),
+		pos: holding(len(b.paths)),
 	}
-	var pages uint32
+	used := make([]bool, most.dest/pageSize+1)
 	for _, p := range b.paths {
-		if place := &t.places[p.dest/pageSize]; *place == 0 {
-			pages++
-			*place = pages
+		used[p.dest/pageSize] = true
+	}
+	for i := range used {
+		if used[i] {
+			t.pages.add(i)
 		}
 	}
-	pack(int(pages*pageSize), &t.pos)
+	pack(int(t.pages.used*pageSize), &t.pos)
 	pack(t.nodes+1, &t.hop, &t.parent, &t.depth, &t.size, &t.first)
 	pack(t.paths, &t.dest, &t.leaf, &t.ending)
 	return t

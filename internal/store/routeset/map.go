@@ -110,7 +110,7 @@ func (m *Map[V]) Clone() Map[V] { return Map[V]{slices.Clone(m.slots), m.count} 
 // Warm brings into the processor's cache the slots of those destinations that are marked. What it returns only keeps the compiler from dropping the reads.
 //
 //go:noinline
-func (m *Map[V]) Warm(dests []Dest, marked *Marks) (sum Dest) {
+func (m *Map[V]) Warm(dests []Dest, marked Flag) (sum Dest) {
 	for i := 0; i < len(dests) && m.count > 0; i++ {
 		if marked.Has(dests[i]) {
 			sum += m.slots[m.home(dests[i]+1)].after

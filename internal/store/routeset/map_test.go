@@ -37,25 +37,35 @@ func TestAMapHoldsWhatOneOfGosWould(t *testing.T) {
 	}
 }
 
-func TestMarksHoldWhatABitmapWould(t *testing.T) {
+func TestFlagsHoldWhatBitmapsWould(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 2))
-	var got routeset.Marks
-	want := roaring.New()
-	for range 30 {
-		some := make([]routeset.Dest, rng.IntN(1<<rng.IntN(13)))
-		for i := range some {
-			some[i] = routeset.Dest(rng.IntN(1 << 17))
-			want.Add(uint32(some[i]))
+	var flags routeset.Flags
+	var wants [8]roaring.Bitmap
+	for step := range 60 {
+		number, some := rng.IntN(8), roaring.New()
+		got, want := flags.Flag(number), &wants[number]
+		for range rng.IntN(1 << rng.IntN(10)) {
+			some.Add(1<<15 + rng.Uint32N(uint32(step+1)<<11) - 1<<15*uint32(step/50)) // pages come in order at first
 		}
-		got.AddAll(routeset.Bitmap(some))
-		// If its count were too low, it would take itself for empty.
-		for _, d := range want.ToArray()[:want.GetCardinality()*9/10] {
+		got.AddAll(some)
+		want.Or(some)
+		for _, d := range want.ToArray()[:want.GetCardinality()/2] {
 			got.Set(routeset.Dest(d), false)
 			want.Remove(d)
 		}
-		for d := range uint32(1 << 17) {
-			if got.Has(routeset.Dest(d)) != want.Contains(d) {
-				t.Fatalf("%d is marked: %v", d, !want.Contains(d))
+		if step%7 == 0 {
+			got.Clear()
+			want.Clear()
+		}
+		for number := range wants {
+			found := roaring.New()
+			for d := range routeset.Dest(1 << 18) {
+				if flags.Flag(number).Has(d) {
+					found.Add(uint32(d))
+				}
+			}
+			if !found.Equals(&wants[number]) {
+				t.Fatalf("step %d: set %d has %v, want %v", step, number, found, &wants[number])
 			}
 		}
 	}

@@ -1,42 +1,71 @@
 package routeset
 
-import "github.com/RoaringBitmap/roaring/v2"
-
 const pageSize = 256
 
 // paged is an array indexed by Dest. Only the pages in use take memory, because a vantage point
 // with its own destination list uses a narrow range of the shard's numbers.
 // They are all in one block: as objects of their own, they were half of all that the collector had to mark.
 type paged[T any] struct {
-	places []uint32 // one more than each page's index in pages, or zero
-	pages  [][pageSize]T
+	directory
+	pages [][pageSize]T
+}
+
+// directory gives the pages in use their places, in the order in which they come.
+type directory struct {
+	places []uint32 // one more than each page's place, or zero
+	used   uint32
+	// The first inOrder of them follow each other from page first on, as all do after an import. Finding those reads no more memory.
+	first, inOrder uint32
+}
+
+func (dir *directory) place(i int) (place uint32, used bool) {
+	if place = uint32(i) - dir.first; place < dir.inOrder {
+		return place, true
+	}
+	if i >= len(dir.places) {
+		return 0, false
+	}
+	return dir.places[i] - 1, dir.places[i] != 0
+}
+
+// add gives the next place to a page that has none.
+func (dir *directory) add(i int) (place uint32) {
+	if i >= len(dir.places) {
+		dir.places = append(dir.places, make([]uint32, i+1-len(dir.places))...)
+	}
+	if dir.used == 0 {
+		dir.first = uint32(i)
+	}
+	if dir.inOrder == dir.used && uint32(i) == dir.first+dir.used {
+		dir.inOrder++
+	}
+	dir.used++
+	dir.places[i] = dir.used
+	return dir.used - 1
 }
 
 // page returns nil for a page that is not in use.
 func (p *paged[T]) page(i int) *[pageSize]T {
-	if i >= len(p.places) || p.places[i] == 0 {
-		return nil
+	if place, used := p.place(i); used {
+		return &p.pages[place]
 	}
-	return &p.pages[p.places[i]-1]
+	return nil
 }
 
 func (p *paged[T]) get(d Dest) (v T) {
-	if i := int(d / pageSize); i < len(p.places) && p.places[i] != 0 {
-		v = p.pages[p.places[i]-1][d%pageSize]
+	if place, used := p.place(int(d / pageSize)); used {
+		v = p.pages[place][d%pageSize]
 	}
 	return v
 }
 
 // open returns a page, which it takes into use if need be.
 func (p *paged[T]) open(i int) *[pageSize]T {
-	if i >= len(p.places) {
-		p.places = append(p.places, make([]uint32, i+1-len(p.places))...)
+	place, used := p.place(i)
+	if !used {
+		place, p.pages = p.add(i), append(p.pages, [pageSize]T{})
 	}
-	if p.places[i] == 0 {
-		p.pages = append(p.pages, [pageSize]T{})
-		p.places[i] = uint32(len(p.pages))
-	}
-	return &p.pages[p.places[i]-1]
+	return &p.pages[place]
 }
 
 // Marks is a set of destinations. It takes more room than a roaring bitmap, but one read tells whether it has one.
@@ -59,30 +88,6 @@ func (m *Marks) Set(d Dest, in bool) {
 	} else if m.count--; m.count == 0 {
 		*m = Marks{}
 	}
-}
-
-// AddAll puts some destinations in the set.
-func (m *Marks) AddAll(paths *roaring.Bitmap) {
-	var page *[pageSize]uint64
-	at := -1
-	for d := range Dests(paths) {
-		if i := int(d / 64 / pageSize); i != at {
-			at, page = i, m.words.open(i)
-		}
-		word := &page[d/64%pageSize]
-		m.count += int(^*word >> (d % 64) & 1)
-		*word |= 1 << (d % 64)
-	}
-}
-
-// Warm brings into the processor's cache what Has will read of the paths. What it returns only keeps the compiler from dropping the reads.
-//
-//go:noinline
-func (m *Marks) Warm(wants []Want) (sum uint64) {
-	for i := 0; i < len(wants) && m.count > 0; i++ {
-		sum += m.words.get(wants[i].Dest / 64)
-	}
-	return sum
 }
 
 // dense returns a copy in the form that roaring.FromDense takes.

@@ -92,7 +92,8 @@ type loan struct {
 
 func (s *Set) lend() *loan {
 	p := s.stamps.paged
-	s.lent = &loan{stamps: paged[stamp]{slices.Clone(p.places), p.pages}, loose: maps.Clone(s.stamps.loose), kept: map[int]*[pageSize]stamp{}}
+	p.places = slices.Clone(p.places)
+	s.lent = &loan{stamps: p, loose: maps.Clone(s.stamps.loose), kept: map[int]*[pageSize]stamp{}}
 	return s.lent
 }
 

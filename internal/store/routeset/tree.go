@@ -27,8 +27,8 @@ type Tree struct {
 	dest, leaf, ending column
 
 	// pos is by Dest, in pages as a paged array is, and holds one more than the position so that zero means none.
-	pos    column
-	places []uint32
+	pos   column
+	pages directory
 
 	byHop []Node // the answering nodes by hop, less those below another of the same hop
 	// runs is a directory of byHop. A search of the whole would wait for memory some thirty times.
@@ -102,14 +102,17 @@ func (t *Tree) appendDests(dests []Dest, lo, hi Pos) []Dest {
 // Pos finds the path to d.
 func (t *Tree) Pos(d Dest) (Pos, bool) {
 	var p Pos
-	if i := int(d / pageSize); i < len(t.places) && t.places[i] != 0 {
-		p = Pos(t.pos.get(t.slot(d)))
+	if slot, ok := t.slot(d); ok {
+		p = Pos(t.pos.get(slot))
 	}
 	return p - 1, p != 0
 }
 
-// slot returns the index in pos of a destination whose page has a place.
-func (t *Tree) slot(d Dest) uint32 { return (t.places[d/pageSize]-1)*pageSize + uint32(d%pageSize) }
+// slot returns the index in pos of a destination, if its page has a place.
+func (t *Tree) slot(d Dest) (uint32, bool) {
+	place, used := t.pages.place(int(d / pageSize))
+	return place*pageSize + uint32(d%pageSize), used
+}
 
 // Leaf returns a path's last node.
 func (t *Tree) Leaf(p Pos) Node { return Node(t.leaf.get(uint32(p))) }

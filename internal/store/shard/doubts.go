@@ -39,11 +39,7 @@ type doubts struct {
 	// earlier is in order of time. Its slices are never modified.
 	earlier routeset.Map[[]doubt]
 	paths   *roaring.Bitmap
-	marks   routeset.Marks // the same, for asking about one
-}
-
-func newDoubts() doubts {
-	return doubts{paths: roaring.New()}
+	marks   routeset.Flag // the same, for asking about one
 }
 
 // clone returns a copy that is good only for encoding.

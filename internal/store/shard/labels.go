@@ -67,7 +67,7 @@ func (acc *account) claim(paths *roaring.Bitmap) {
 
 // markClaims forgets the claims of the rounds that have closed.
 func (v *VantagePoint) markClaims() {
-	v.claimed = routeset.Marks{}
+	v.claimed.Clear()
 	for _, l := range v.ledgers {
 		if acc := l.account(v); acc.claimed != nil {
 			v.claimed.AddAll(acc.claimed)

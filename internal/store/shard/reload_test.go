@@ -111,7 +111,7 @@ var stateForms = storetest.Forms{
 	"shard.marks.unsaved": nil, "shard.past.unsaved": nil, "shard.pathSet.unsaved": nil, "shard.homecomings.unsaved": nil,
 
 	"shard.State.spare": nil, "shard.State.books": nil, "shard.State.old": nil, "shard.past.lagging": nil, "shard.VantagePoint.imports": nil,
-	"shard.holdings": nil, "shard.changeIndex": nil, "shard.departures": nil, "routeset.Marks": nil,
+	"shard.holdings": nil, "shard.changeIndex": nil, "shard.departures": nil, "routeset.Flag": nil, "routeset.Flags": nil,
 	"shard.State.room": nil, "shard.VantagePoint.room": nil, "shard.State.mayVary": nil,
 	"shard.sieve": nil, "shard.batchSuspicion.bit": nil, "shard.account.bit": nil,
 

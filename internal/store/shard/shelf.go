@@ -85,12 +85,25 @@ func (s *shelf) load(log []byte) error {
 // listedShelf is a shelf that also keeps the set of its paths.
 type listedShelf struct {
 	shelf
-	paths   roaring.Bitmap
-	marks   routeset.Marks // the same, for asking about one
+	paths roaring.Bitmap
+	// marks has the same, for asking about one. It may be left unset.
+	marks   routeset.Flag
 	unsaved bool
 }
 
-func (s *listedShelf) has(d routeset.Dest) bool { return s.marks.Has(d) }
+func (s *listedShelf) has(d routeset.Dest) bool {
+	if s.marks == (routeset.Flag{}) {
+		_, ok := s.at.Get(d)
+		return ok
+	}
+	return s.marks.Has(d)
+}
+
+func (s *listedShelf) mark(d routeset.Dest, in bool) {
+	if s.marks != (routeset.Flag{}) {
+		s.marks.Set(d, in)
+	}
+}
 
 func (s *listedShelf) get(d routeset.Dest) []byte {
 	if !s.has(d) {
@@ -100,23 +113,23 @@ func (s *listedShelf) get(d routeset.Dest) []byte {
 }
 
 func (s *listedShelf) put(d routeset.Dest, record []byte) {
-	s.unsaved = true
-	if len(record) == 0 && !s.has(d) {
+	had := s.has(d)
+	if s.unsaved = true; len(record) == 0 && !had {
 		return
 	}
 	if s.shelf.put(d, record); len(record) == 0 {
 		s.paths.Remove(uint32(d))
-	} else if !s.has(d) {
+	} else if !had {
 		s.paths.Add(uint32(d))
 	}
-	s.marks.Set(d, len(record) > 0)
+	s.mark(d, len(record) > 0)
 }
 
 func (s *listedShelf) load(log []byte) error {
 	err := s.shelf.load(log)
 	for d := range s.at.All() {
 		s.paths.Add(uint32(d))
-		s.marks.Set(d, true)
+		s.mark(d, true)
 	}
 	return err
 }

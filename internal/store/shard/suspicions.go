@@ -111,7 +111,7 @@ type suspicions struct {
 	single  listedShelf
 	batches []*batchSuspicion
 	// batched has every path of theirs.
-	batched routeset.Marks
+	batched routeset.Flag
 	sieve   sieve
 }
 
@@ -180,7 +180,7 @@ func (ss *suspicions) dropBatches(drop func(*batchSuspicion) bool) {
 		return dropped
 	}), true
 	if freed {
-		ss.batched = routeset.Marks{}
+		ss.batched.Clear()
 		for _, b := range ss.batches {
 			ss.batched.AddAll(b.paths)
 		}

@@ -46,7 +46,9 @@ type VantagePoint struct {
 	closing      []closingAccount
 	closingSieve sieve
 	// unfrozen has the paths that those have yet to freeze. claimed has all that the open ones have claimed, and some others.
-	unfrozen, claimed routeset.Marks
+	unfrozen, claimed routeset.Flag
+	// flags holds those two, and the like sets of the doubts and the shelves.
+	flags routeset.Flags
 
 	notes       notes
 	suspicions  suspicions
@@ -89,7 +91,12 @@ func (s *State) addVP(name route.VP) *VantagePoint {
 	vp := s.VP(name)
 	if vp == nil {
 		vp = &VantagePoint{Name: name, Index: len(s.vps), Routes: routeset.New(s.table), table: s.table, undone: &s.undone, room: &s.room, pathGaps: newPathGaps()}
-		vp.notes = notes{doubts: newDoubts(), detoured: roaring.New(), outdated: roaring.New()}
+		vp.notes = notes{doubts: doubts{paths: roaring.New()}, detoured: roaring.New(), outdated: roaring.New()}
+		for i, f := range [...]*routeset.Flag{
+			&vp.notes.doubts.marks, &vp.suspicions.single.marks, &vp.suspicions.batched, &vp.courses.marks, &vp.cuts.marks, &vp.unfrozen, &vp.claimed,
+		} {
+			*f = vp.flags.Flag(i)
+		}
 		s.vps, s.byName[name] = append(s.vps, vp), vp
 	}
 	vp.Removed = false

@@ -44,18 +44,16 @@ func (v *VantagePoint) warmResults(results []probe.Result, wants []routeset.Want
 
 // warm fetches up to warmAtOnce paths' routes and records. Of a route that is in question it fetches all.
 func (v *VantagePoint) warm(wants []routeset.Want) {
-	for _, marks := range [...]*routeset.Marks{&v.notes.doubts.marks, &v.suspicions.single.marks, &v.suspicions.batched, &v.courses.marks, &v.unfrozen, &v.claimed} {
-		marks.Warm(wants)
-	}
+	v.flags.Warm(wants)
 	whole := make([]routeset.Dest, 0, warmAtOnce)
 	for i := range wants {
 		if w := &wants[i]; w.TTL == 0 || v.questioned(w.Dest) || v.awaitsFreezing(w.Dest) {
 			w.TTL, whole = 0, append(whole, w.Dest)
 		}
 	}
-	v.notes.doubts.latest.Warm(whole, &v.notes.doubts.marks)
-	v.suspicions.single.at.Warm(whole, &v.suspicions.single.marks)
-	v.courses.at.Warm(whole, &v.courses.marks)
+	v.notes.doubts.latest.Warm(whole, v.notes.doubts.marks)
+	v.suspicions.single.at.Warm(whole, v.suspicions.single.marks)
+	v.courses.at.Warm(whole, v.courses.marks)
 	routeset.Warm(wants)
 	v.suspicions.single.warmRecords(whole)
 	v.courses.warmRecords(whole)
