@@ -20,7 +20,13 @@ func appendOf(group GroupID, size int) *core.Packet {
 func TestAParcelArrivesAsItWasSent(t *testing.T) {
 	asking := appendOf(1, 10)
 	asking.Ask = true
-	for _, p := range []*core.Packet{appendOf(MaxShards, 100), {From: 1, To: 2}, asking} {
+	confirming := appendOf(1, 10)
+	for step := core.Question; step <= core.Nod; step++ {
+		c := core.Confirmation{Step: step, Term: 2, Round: 300, Run: 1 << 60, Index: 5}
+		confirming.Messages = append(confirming.Messages, core.Message{Group: 2, Raft: core.RaftMessage{Confirmation: c}})
+	}
+	asking.Messages = confirming.Messages
+	for _, p := range []*core.Packet{appendOf(MaxShards, 100), {From: 1, To: 2}, asking, confirming} {
 		var wire bytes.Buffer
 		if err := writeParcel(&wire, &parcel{Packet: p}); err != nil {
 			t.Fatal(err)

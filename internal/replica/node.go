@@ -232,6 +232,7 @@ func (n *Node) openCore() (err error) {
 	n.core, err = core.Open(core.Config{
 		Name: c.Name, Peers: c.Peers, Shards: c.Shards, Replicas: c.Replicas, Seed: rand.Uint64(), Limits: c.Limits, Log: c.Log,
 		Note: readNote(c), NoteFile: c.NoteFile, JoinOnly: c.JoinOnly, OldestVersion: roster.OldestVersion, LatestVersion: c.LatestVersion,
+		ConfirmsFrom: roster.FourthVersion,
 		Founded: func(members []roster.ID) {
 			if c.Clock != nil {
 				c.Clock.Found(members)

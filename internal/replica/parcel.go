@@ -25,7 +25,7 @@ type parcel struct {
 	Callers route.Time `cbor:"5,keyasint,omitempty"`
 }
 
-// onlyMessages begins a frame that holds a packet with nothing but Raft's messages. Thousands go by each second,
+// onlyMessages begins a frame that holds a packet with nothing but groups' messages. Thousands go by each second,
 // and CBOR took twice as long over one as protobuf does over its messages. Any other frame is a CBOR map.
 const onlyMessages = 0
 
@@ -63,13 +63,14 @@ func (n *Node) readParcel(r io.Reader) (*parcel, error) {
 }
 
 func packMessages(p *core.Packet) ([]byte, error) {
-	w := append(make(blob.Writer, 0, 128+p.EntryBytes()), onlyMessages)
+	w := append(make(blob.Writer, 0, 32+32*len(p.Messages)+p.EntryBytes()), onlyMessages)
 	for _, number := range [...]uint64{p.Cluster, p.From, p.To, uint64(p.Version)} {
 		w.Uint(number)
 	}
+	data := make([]byte, 0, 64)
 	for _, m := range p.Messages {
-		data, err := m.Raft.MarshalBinary()
-		if err != nil {
+		var err error
+		if data, err = m.Raft.AppendBinary(data[:0]); err != nil {
 			return nil, err
 		}
 		w.Uint(uint64(m.Group))

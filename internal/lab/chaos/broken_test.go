@@ -44,8 +44,13 @@ var brokenBuilds = []struct {
 		Plain, string(Ordered),
 	},
 	{
-		"taking a leader and a reader for a majority of five", "replica/core/read.go",
-		" || len(g.members.Voters) > 3", "",
+		"taking a leader and a reader for a majority of five", "replica/core/confirm.go",
+		">= quorum(len(voters))", ">= min(2, len(voters))",
+		Plain, string(Ordered),
+	},
+	{
+		"nodding to the leader of an earlier term", "replica/core/confirm.go",
+		"c.Term != status.GetTerm()", "c.Term > status.GetTerm()",
 		Plain, string(Ordered),
 	},
 	{

@@ -123,6 +123,8 @@ type sim struct {
 	newest, version int
 	// foundedAtThird says that its shards must come to be of one descent.
 	foundedAtThird bool
+	// confirmsFrom is above zero where the cluster goes over from Raft's ReadIndex in mid-run.
+	confirmsFrom int
 	// suspended holds the planners that are in the middle of a call.
 	suspended map[*office]func()
 }

@@ -21,7 +21,7 @@ func TestANewVoterWithTheLongestLogCanStandWithoutALeadersWord(t *testing.T) {
 	s.net.censor = func(_, to *server, p *core.Packet) bool {
 		var passed []core.Message
 		for _, m := range p.Messages {
-			if m.Group == roster.Catalog {
+			if m.Group == roster.Catalog && m.Raft.Message != nil {
 				for _, e := range m.Raft.GetEntries() {
 					change := &pb.ConfChangeV2{}
 					if promotion == 0 && e.GetType() == pb.EntryConfChangeV2 && proto.Unmarshal(e.GetData(), change) == nil && len(change.GetContext()) > 0 {

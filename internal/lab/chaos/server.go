@@ -110,6 +110,7 @@ func (s *server) start() {
 	l.node, err = core.Open(core.Config{
 		Name: s.name, Peers: peers, Shards: sim.firstShards, Replicas: sim.replicas, Seed: sim.rand.Uint64(), Limits: sim.limits, Log: s.logger(),
 		JoinOnly: sim.keyAges && len(sim.logs[roster.Catalog].leaders) > 0, OldestVersion: s.oldest, LatestVersion: s.installed,
+		ConfirmsFrom: sim.confirmsFrom,
 	}, s.disk)
 	if err != nil && saved.Version > s.installed {
 		s.refuse(err)

@@ -12,7 +12,7 @@ import (
 
 // rollOut founds a cluster that is given one release after another, while some servers are put back on the one before.
 func (s *sim) rollOut() {
-	s.replicas = pick(s, 0, 3)
+	s.replicas, s.confirmsFrom = pick(s, 0, 3), roster.SecondVersion
 	s.found(pick(s, 3, 3, 5, 6))
 	s.rage()
 	s.storm.faults = append(s.storm.faults, s.upgrade, s.upgrade, s.rollBack, s.rollBack)
@@ -22,6 +22,7 @@ func (s *sim) rollOut() {
 // rollToFourth founds a cluster at the third version, and upgrades it early in the storm.
 func (s *sim) rollToFourth() {
 	s.newest, s.foundedAtThird, s.replicas = roster.ThirdVersion, true, pick(s, 0, 3)
+	s.confirmsFrom = roster.FourthVersion
 	s.found(pick(s, 3, 3, 5))
 	s.runFor(3 * time.Second)
 	s.rage()

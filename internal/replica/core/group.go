@@ -150,9 +150,7 @@ func (g *group) step(m *pb.Message) {
 		return
 	}
 	g.noteContact(m)
-	if !g.answerIndex(m) {
-		g.stepRaft(m)
-	}
+	g.stepRaft(m)
 }
 
 // stepRaft ignores Raft's refusals: they are for strangers' messages, and for proposals
@@ -196,6 +194,7 @@ func (g *group) drain() {
 			}
 		}
 		g.gotIndexes(ready.ReadStates)
+		g.releaseReads()
 		g.checkLeading()
 		g.pursueHandover()
 	}
@@ -203,7 +202,7 @@ func (g *group) drain() {
 
 func (g *group) send(m *pb.Message) {
 	to := g.node.peer(m.GetTo())
-	message := Message{Group: g.id, Members: g.members.Index, Raft: RaftMessage{m}}
+	message := Message{Group: g.id, Members: g.members.Index, Raft: RaftMessage{Message: m}}
 	switch {
 	case to == nil || !g.recovered:
 		if m.GetType() == pb.MsgSnap {
@@ -214,7 +213,6 @@ func (g *group) send(m *pb.Message) {
 	case m.GetType() == pb.MsgHeartbeat && len(m.GetContext()) > 0 && g.wide():
 		to.round = &message
 	case m.GetType() != pb.MsgApp || g.onlyCommits(m):
-		g.vouch(m)
 		to.urgent = append(to.urgent, message)
 	case !g.justSent(m):
 		to.appends = append(to.appends, message)

@@ -39,6 +39,8 @@ type Config struct {
 	Shards, Replicas int
 	// This build can work under the cluster versions from OldestVersion to LatestVersion.
 	OldestVersion, LatestVersion int
+	// ConfirmsFrom is the cluster version from which every server takes a Confirmation.
+	ConfirmsFrom int
 	// Founded, if set, is called when this server has founded a cluster.
 	Founded func(members []roster.ID)
 	// JoinOnly keeps an empty server from founding a cluster.
@@ -101,6 +103,8 @@ type Node struct {
 	wrote    int           // how many ticks the last finished one took
 	wroteAt  int           // when it finished
 	work     Work
+	// asking are the groups that may have to ask for an index, and polling those that have a poll to send.
+	asking, polling []*group
 }
 
 // Failure is a reason why the server must stop.

@@ -8,6 +8,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/replica/roster"
 	"changewatch.dev/changewatch/internal/replica/store"
+	"changewatch.dev/changewatch/internal/store/blob"
 )
 
 // Packet goes from one server to another. The sender alters nothing in it once it is made.
@@ -52,15 +53,35 @@ type Message struct {
 	Raft    RaftMessage
 }
 
-// RaftMessage encodes as protobuf inside a packet.
-type RaftMessage struct{ *pb.Message }
+// RaftMessage is Raft's own, which encodes as protobuf, or else a Confirmation.
+type RaftMessage struct {
+	*pb.Message
+	Confirmation Confirmation
+}
 
 // MarshalBinary implements encoding.BinaryMarshaler.
-func (m RaftMessage) MarshalBinary() ([]byte, error) { return proto.Marshal(m.Message) }
+func (m RaftMessage) MarshalBinary() ([]byte, error) { return m.AppendBinary(nil) }
+
+// AppendBinary implements encoding.BinaryAppender. A Confirmation begins with its step, which as protobuf would be the forbidden field 0.
+func (m RaftMessage) AppendBinary(data []byte) ([]byte, error) {
+	if m.Message != nil {
+		return proto.MarshalOptions{}.MarshalAppend(data, m.Message)
+	}
+	w, c := blob.Writer(data), m.Confirmation
+	for _, number := range [...]uint64{uint64(c.Step), c.Term, c.Round, c.Run, c.Index} {
+		w.Uint(number)
+	}
+	return w, nil
+}
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (m *RaftMessage) UnmarshalBinary(data []byte) error {
-	m.Message = &pb.Message{}
+	if len(data) > 0 && Step(data[0]) <= Nod {
+		in := blob.NewReader(data)
+		*m = RaftMessage{Confirmation: Confirmation{Step(in.Uint()), in.Uint(), in.Uint(), in.Uint(), in.Uint()}}
+		return in.End()
+	}
+	*m = RaftMessage{Message: &pb.Message{}}
 	return proto.Unmarshal(data, m.Message)
 }
 
@@ -183,7 +204,11 @@ func (n *Node) Receive(packet *Packet) {
 		n.answer(from)
 	}
 	for _, m := range packet.Messages {
-		if g := n.addressee(packet, m); g != nil && m.Raft.GetType() != pb.MsgSnap {
+		switch g := n.addressee(packet, m); {
+		case g == nil, m.Raft.GetType() == pb.MsgSnap:
+		case m.Raft.Message == nil:
+			g.confirm(from.id, m.Raft.Confirmation)
+		default:
 			g.step(m.Raft.Message)
 		}
 	}
@@ -237,7 +262,7 @@ func (n *Node) admit(packet *Packet) *peer {
 
 // addressee returns the group that a message is for, or nil if the message must be ignored.
 func (n *Node) addressee(packet *Packet, m Message) *group {
-	if int(m.Group) >= len(n.groups) || m.Raft.GetFrom() != packet.From {
+	if int(m.Group) >= len(n.groups) || m.Raft.Message != nil && m.Raft.GetFrom() != packet.From {
 		return nil
 	}
 	// A message for an earlier run of this server may count on what that run stored.
@@ -245,7 +270,7 @@ func (n *Node) addressee(packet *Packet, m Message) *group {
 		return nil
 	}
 	g := n.groups[m.Group]
-	if !g.recovered || m.Members < g.record.DroppedAt && !followerReply(m.Raft.GetType()) {
+	if !g.recovered || m.Members < g.record.DroppedAt && !followerReply(m.Raft.GetType()) && m.Raft.Confirmation.Step != Nod {
 		return nil
 	}
 	g.neededAt = max(g.neededAt, m.Members)

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"changewatch.dev/changewatch/internal/replica/roster"
 )
@@ -21,7 +20,7 @@ const (
 	outOfTouchTicks = 20
 )
 
-// reads batches a group's readers into numbered rounds of Raft's ReadIndex.
+// reads batches a group's readers into numbered rounds, each of which asks the leader for an index.
 // The answer to a round also serves every earlier one, so a lost round needs only a later one.
 type reads struct {
 	wanted, asked, answered uint64
@@ -31,6 +30,7 @@ type reads struct {
 	// served is the latest round released. Some reader has waited since owedSince, if wanted is above that.
 	served    uint64
 	owedSince int
+	listed    bool // in the node's asking
 }
 
 type answeredRound struct{ round, index uint64 }
@@ -49,7 +49,7 @@ func (n *Node) Read(id roster.Group) (ticket uint64, err error) {
 	if !n.Hosts(id) {
 		return 0, ErrNotHosted
 	}
-	n.groups[id].stir()
+	n.groups[id].askSoon()
 	r := &n.groups[id].reads
 	if r.wanted <= r.served {
 		r.owedSince = n.now
@@ -60,9 +60,23 @@ func (n *Node) Read(id roster.Group) (ticket uint64, err error) {
 
 // mayAskIndex is false in a leader that has yet to commit in its term. As a group's only voter,
 // Raft would answer with the commit index that it read from disk.
-func (g *group) mayAskIndex() bool {
-	status := g.raft.BasicStatus()
-	return status.RaftState != raft.StateLeader || g.leading == status.GetTerm()
+func (g *group) mayAskIndex(status *raft.BasicStatus) bool {
+	return status.RaftState != raft.StateLeader || g.commits(status)
+}
+
+// askSoon has the next Flush call askIndex. Stirring the group would do that too, and far more.
+func (g *group) askSoon() {
+	if !g.reads.listed {
+		g.reads.listed, g.node.asking = true, append(g.node.asking, g)
+	}
+}
+
+func (n *Node) askIndexes() {
+	for i := 0; i < len(n.asking); i++ { // one that is answered at once may ask again
+		n.asking[i].reads.listed = false
+		n.asking[i].askIndex()
+	}
+	n.asking = n.asking[:0]
 }
 
 func (g *group) askIndex() {
@@ -70,44 +84,27 @@ func (g *group) askIndex() {
 	if r.wanted <= r.answered || !g.recovered {
 		return
 	}
-	leader := g.raft.BasicStatus().Lead
+	status := g.raft.BasicStatus()
+	leader := status.Lead
 	due := r.wanted > r.asked && r.asked-r.answered < readsInFlight || leader != r.askedOf || g.node.now-r.askedAt >= readRetryTicks+g.node.graceOf(leader)
-	if due && leader != raft.None && g.mayAskIndex() {
-		r.asked, r.askedAt, r.askedOf = r.asked+1, g.node.now, leader
+	if !due || leader == raft.None || !g.mayAskIndex(&status) {
+		return
+	}
+	r.asked, r.askedAt, r.askedOf = r.asked+1, g.node.now, leader
+	if g.node.version >= g.node.cfg.ConfirmsFrom {
+		g.question(leader, &status, r.asked)
+	} else {
+		g.stir()
 		g.raft.ReadIndex(binary.BigEndian.AppendUint64(g.readPrefix(), r.asked))
 	}
 }
 
-// wide reports whether this is the catalog of a large cluster. Raft sends every member a heartbeat for each
-// request of each member, so its leader's work would grow with the square of the cluster.
+// wide reports whether this is the catalog of a large cluster. If its leader asked every member at each
+// request of each member, its work would grow with the square of the cluster.
 func (g *group) wide() bool { return g.id == roster.Catalog && len(g.members.Voters) > 5 }
 
-// Pace says whether Flush should keep back the heartbeats that confirm a wide group's reads, so that later reads share them.
+// Pace says whether Flush should keep back the polls or heartbeats that confirm a wide group's reads, so that later reads share them.
 func (n *Node) Pace(on bool) { n.pacing = on }
-
-// vouch adds this server's term to its own request for an index, in a field that Raft leaves unused there.
-func (g *group) vouch(m *pb.Message) {
-	if m.GetType() == pb.MsgReadIndex && m.GetFrom() == g.node.id {
-		m.LogTerm = new(g.raft.BasicStatus().GetTerm())
-	}
-}
-
-// answerIndex answers a follower's request at once if the two of them are a majority, and reports whether it did.
-// Both were in this term after the read began, which is all that a round of heartbeats would show.
-func (g *group) answerIndex(m *pb.Message) bool {
-	if m.GetType() != pb.MsgReadIndex || g.members.Changing() || len(g.members.Voters) > 3 {
-		return false
-	}
-	status := g.raft.BasicStatus()
-	if status.RaftState != raft.StateLeader || m.GetLogTerm() != status.GetTerm() || !g.members.Votes(m.GetFrom()) || !g.members.Votes(g.node.id) {
-		return false
-	}
-	g.send(&pb.Message{
-		Type: pb.MsgReadIndexResp.Enum(), From: new(g.node.id), To: m.From,
-		Term: new(status.GetTerm()), Index: new(status.GetCommit()), Entries: m.GetEntries(),
-	})
-	return true
-}
 
 // Lags reports whether a read would wait long for this server's copy of a group, while another server leads it.
 func (n *Node) Lags(id roster.Group) bool {
@@ -127,13 +124,18 @@ func (g *group) readPrefix() []byte {
 func (g *group) gotIndexes(states []raft.ReadState) {
 	for _, s := range states {
 		if rest, ours := bytes.CutPrefix(s.RequestCtx, g.readPrefix()); ours && len(rest) == 8 {
-			if round := binary.BigEndian.Uint64(rest); round > g.reads.answered {
-				g.reads.answered = round
-				g.reads.waiting = append(g.reads.waiting, answeredRound{round, s.Index})
-			}
+			g.gotIndex(binary.BigEndian.Uint64(rest), s.Index)
 		}
 	}
-	g.releaseReads()
+}
+
+func (g *group) gotIndex(round, index uint64) {
+	if r := &g.reads; round > r.answered {
+		r.answered, r.waiting = round, append(r.waiting, answeredRound{round, index})
+		if g.releaseReads(); r.wanted > r.asked {
+			g.askSoon()
+		}
+	}
 }
 
 func (g *group) releaseReads() {

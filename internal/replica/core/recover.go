@@ -322,7 +322,7 @@ func (g *group) mayStep(m *pb.Message) bool {
 	case pb.MsgTimeoutNow:
 		return g.electable(g.log.last())
 	case pb.MsgReadIndex:
-		return g.mayAskIndex()
+		return g.mayAskIndex(new(g.raft.BasicStatus()))
 	default:
 		return true
 	}

@@ -22,7 +22,7 @@ type Work struct {
 	Reads []Readable
 	// Stirred are the groups of which what the node says may have changed. Every tick stirs them all.
 	Stirred []roster.Group
-	// Round means that heartbeats were waiting which Pace keeps back, if it is on.
+	// Round means that polls or heartbeats were waiting which Pace keeps back, if it is on.
 	Round bool
 }
 
@@ -77,12 +77,14 @@ func (n *Node) writeTicksOf(id roster.ID) int {
 // Flush returns the work that earlier calls gave rise to. The less often it is called, the larger the batches.
 func (n *Node) Flush() Work {
 	must(n.TooOld())
+	n.askIndexes()
 	slices.Sort(n.work.Stirred)
 	for i := 0; i < len(n.work.Stirred); i++ { // the catalog may stir others
 		g := n.groups[n.work.Stirred[i]]
 		g.drain()
 		g.stirred = false
 	}
+	n.poll()
 	for _, p := range n.peers {
 		n.post(p)
 	}
