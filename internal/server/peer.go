@@ -109,17 +109,19 @@ func (m *member) lostOr(refusal error) error {
 // whileLedBy returns a context that ends if another server comes to lead, since a paused one never answers.
 func (m *member) whileLedBy(ctx context.Context, leader string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, leaderCall)
-	go func() {
-		defer cancel()
-		for now := leader; now == leader; now, _ = m.group.Leader() {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(2 * leaderPoll):
-			}
+	var look func()
+	look = func() {
+		if now, _ := m.group.Leader(); now != leader {
+			cancel()
+		} else if ctx.Err() == nil {
+			time.AfterFunc(2*leaderPoll, look)
 		}
-	}()
-	return ctx, cancel
+	}
+	first := time.AfterFunc(2*leaderPoll, look) // most calls are over by then, and so cost no goroutine
+	return ctx, func() {
+		first.Stop()
+		cancel()
+	}
 }
 
 // isOurs reports whether err is a refusal that no other leader would take back.

@@ -29,6 +29,16 @@ func (s *Server) place(ctx context.Context, vps ...route.VP) (map[route.VP]int, 
 	return found.Shards, s.awaitShards(ctx, found.Span)
 }
 
+// placeOne is place for every call of a prober.
+func (s *Server) placeOne(ctx context.Context, vp route.VP) (index int, err error) {
+	var placed bool
+	if s.replicas.Catalog(func(c *catalog.State) { index, placed = c.Placement().Shards[vp] }); placed {
+		return index, nil
+	}
+	shards, err := s.place(ctx, vp)
+	return shards[vp], err
+}
+
 func (s *Server) lookUp(vps []route.VP) (found catalog.Placement, unplaced []route.VP) {
 	var all catalog.Placement
 	s.replicas.Catalog(func(c *catalog.State) { all = c.Placement() })

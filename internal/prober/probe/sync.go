@@ -185,6 +185,8 @@ type SyncReply struct {
 	Servers []string `cbor:"42,keyasint,omitempty"`
 	// Line offers to take further calls on one long request.
 	Line bool `cbor:"43,keyasint,omitempty"`
+	// Dense comes with Line from a server that reads more of a call packed than release 0.5.0 does.
+	Dense bool `cbor:"44,keyasint,omitempty"`
 }
 
 // IPVersions is a set of IP versions.

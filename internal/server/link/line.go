@@ -1,12 +1,14 @@
 package link
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -37,7 +39,7 @@ func HandleSync(mux *http.ServeMux, maxBytes int, guards func(http.Handler) http
 	single := Sync.handler(maxBytes, func(ctx context.Context, req *probe.SyncRequest) (*probe.SyncReply, error) {
 		reply, err := f(ctx, req)
 		if err == nil {
-			reply.Line = true
+			reply.Line, reply.Dense = true, true
 		}
 		return reply, err
 	})
@@ -68,8 +70,10 @@ func serveLine(w http.ResponseWriter, r *http.Request, maxBytes int, guard http.
 	}
 	call, judged := r.Clone(r.Context()), &verdict{header: http.Header{}}
 	call.Body = http.NoBody
-	for {
-		in, err := readFrame(r.Body, maxBytes)
+	var packer packer
+	var frames frames
+	for body := bufio.NewReader(r.Body); ; {
+		in, err := frames.read(body, maxBytes)
 		if err != nil {
 			return
 		}
@@ -78,17 +82,17 @@ func serveLine(w http.ResponseWriter, r *http.Request, maxBytes int, guard http.
 		if guard.ServeHTTP(judged, call); judged.status != http.StatusOK || judged.header.Get(ExtentHeader) != extent {
 			return
 		}
-		req := unpackRequest(&in)
+		req := packer.unpackRequest(&in)
 		if in.End() != nil {
 			return
 		}
-		out := newFrame()
+		out := frames.begin()
 		if reply, err := f(r.Context(), req); err != nil {
-			packRefusal(&out, err)
-		} else if out.Uint(0); packReply(&out, reply) != nil {
+			packRefusal(out, err)
+		} else if out.Uint(0); packer.packReply(out, reply) != nil {
 			return
 		}
-		if writeFrame(w, out) != nil || control.Flush() != nil {
+		if frames.write(w) != nil || control.Flush() != nil {
 			return
 		}
 	}
@@ -104,26 +108,43 @@ func packRefusal(w *blob.Writer, err error) {
 	w.Bytes([]byte(leaderIn(err)))
 }
 
-func newFrame() blob.Writer { return make(blob.Writer, lengthSize, 1<<10) }
+// frames reads and writes them in one buffer, so each is good only until the next.
+type frames struct{ buf blob.Writer }
 
-func writeFrame(w io.Writer, frame []byte) error {
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthSize))
-	_, err := w.Write(frame)
+// keptFrame is the largest buffer that outlives its frame.
+const keptFrame = 16 << 10
+
+// resize returns a buffer of that size.
+func (f *frames) resize(size int) []byte {
+	if cap(f.buf) > keptFrame {
+		f.buf = nil
+	}
+	f.buf = slices.Grow(f.buf[:0], size)[:size]
+	return f.buf
+}
+
+// begin starts the frame that write sends.
+func (f *frames) begin() *blob.Writer {
+	f.resize(lengthSize)
+	return &f.buf
+}
+
+func (f *frames) write(w io.Writer) error {
+	binary.BigEndian.PutUint32(f.buf, uint32(len(f.buf)-lengthSize))
+	_, err := w.Write(f.buf)
 	return err
 }
 
-func readFrame(r io.Reader, maxBytes int) (blob.Reader, error) {
-	var length [lengthSize]byte
-	if _, err := io.ReadFull(r, length[:]); err != nil {
+func (f *frames) read(r io.Reader, maxBytes int) (blob.Reader, error) {
+	if _, err := io.ReadFull(r, f.resize(lengthSize)); err != nil {
 		return blob.Reader{}, err
 	}
-	size := int64(binary.BigEndian.Uint32(length[:]))
+	size := int64(binary.BigEndian.Uint32(f.buf))
 	if size > int64(maxBytes) {
 		return blob.Reader{}, fmt.Errorf("a frame has %d bytes, and the limit is %d", size, maxBytes)
 	}
-	frame := make([]byte, size)
-	_, err := io.ReadFull(r, frame)
-	return blob.NewReader(frame), err
+	_, err := io.ReadFull(r, f.resize(int(size)))
+	return blob.NewReader(f.buf), err
 }
 
 // line is a prober's end of one.
@@ -135,11 +156,13 @@ type line struct {
 	open    atomic.Bool
 	calls   io.Writer
 	answers io.ReadCloser
+	packer  packer
+	frames  frames
 }
 
 // newLine opens one in the background, so that no call waits for that. It ends with ctx at the latest.
-func newLine(ctx context.Context, n *Net, server string) *line {
-	l := &line{server: server}
+func newLine(ctx context.Context, n *Net, server string, dense bool) *line {
+	l := &line{server: server, packer: packer{dense: dense}}
 	l.life, l.close = context.WithTimeout(ctx, lineLife)
 	go func() {
 		defer time.AfterFunc(syncTimeout, l.close).Stop()
@@ -174,15 +197,15 @@ func (l *line) connect(n *Net) error {
 // call returns a wire error if the server refused. It tells heard whenever more of the answer has come.
 func (l *line) call(ctx context.Context, req *probe.SyncRequest, heard func()) (*probe.SyncReply, error) {
 	defer context.AfterFunc(ctx, l.close)()
-	out := newFrame()
+	out := l.frames.begin()
 	out.Int(time.Now().UnixMilli())
-	if err := packRequest(&out, req); err != nil {
+	if err := l.packer.packRequest(out, req); err != nil {
 		return nil, err
 	}
-	if err := writeFrame(l.calls, out); err != nil {
+	if err := l.frames.write(l.calls); err != nil {
 		return nil, err
 	}
-	in, err := readFrame(progressing{l.answers, heard}, mostReply)
+	in, err := l.frames.read(progressing{l.answers, heard}, mostReply)
 	if err != nil {
 		return nil, err
 	}

@@ -45,34 +45,55 @@ func asSent[T any](t *rapid.T, v *T) *T {
 
 func TestALineCarriesWhatAnOrdinaryCallDoes(t *testing.T) {
 	seeded.Check(t, func(t *rapid.T) {
-		req := &probe.SyncRequest{VP: "ams", Call: 7, Batches: []probe.Batch{{Epoch: 2, Seq: 9, Results: rapid.SliceOf(sparse[probe.Result]()).Draw(t, "results")}, {Epoch: 3, Seq: 1}}}
-		reply := &probe.SyncReply{Call: 7, Acked: []probe.BatchID{{Epoch: 2, Seq: 9}}, Orders: rapid.SliceOf(sparse[probe.Order]()).Draw(t, "orders")}
-		wantRequest, wantReply := asSent(t, req), asSent(t, reply)
-		var w blob.Writer
-		if packRequest(&w, req) != nil || packReply(&w, reply) != nil {
-			t.Fatal("they cannot be packed")
-		}
-		in := blob.NewReader(w)
-		if got := unpackRequest(&in); !reflect.DeepEqual(got, wantRequest) {
-			t.Errorf("got %+v, want %+v", got, wantRequest)
-		}
-		if got := unpackReply(&in); !reflect.DeepEqual(got, wantReply) || in.End() != nil {
-			t.Errorf("got %+v (%v), want %+v", got, in.End(), wantReply)
+		prober, server := packer{dense: rapid.Bool().Draw(t, "dense")}, packer{}
+		head := sparse[probe.SyncRequest]().Draw(t, "head")
+		for range 3 {
+			req := new(sparse[probe.SyncRequest]().Draw(t, "request"))
+			if rapid.Bool().Draw(t, "much as before") {
+				head.Call, head.Now, head.Backlog, head.Sent = req.Call, req.Now, req.Backlog, req.Sent
+				*req = head
+			}
+			req.Batches = []probe.Batch{{Epoch: 2, Seq: 9, Results: rapid.SliceOf(sparse[probe.Result]()).Draw(t, "results")}, {Epoch: 3, Seq: 1}}
+			reply := new(sparse[probe.SyncReply]().Draw(t, "reply"))
+			if rapid.Bool().Draw(t, "usual") {
+				reply = &probe.SyncReply{Nonce: reply.Nonce, Call: 7, Term: reply.Term, Now: reply.Now, Epoch: reply.Epoch, Acked: reply.Acked, List: reply.List, Unwatched: reply.Unwatched}
+			}
+			reply.Orders = rapid.SliceOf(sparse[probe.Order]()).Draw(t, "orders")
+			wantRequest, wantReply := asSent(t, req), asSent(t, reply)
+			var w blob.Writer
+			if err := prober.packRequest(&w, req); err != nil {
+				t.Fatal(err)
+			}
+			in := blob.NewReader(w)
+			got := server.unpackRequest(&in)
+			if clear(w); !reflect.DeepEqual(got, wantRequest) || in.End() != nil || server.dense != prober.dense {
+				t.Errorf("got %+v (%v), want %+v", got, in.End(), wantRequest)
+			}
+			if w = w[:0]; server.packReply(&w, reply) != nil {
+				t.Fatal("it cannot be packed")
+			}
+			in = blob.NewReader(w)
+			answer := unpackReply(&in)
+			if clear(w); !reflect.DeepEqual(answer, wantReply) || in.End() != nil {
+				t.Errorf("got %+v (%v), want %+v", answer, in.End(), wantReply)
+			}
 		}
 	})
 }
 
 func FuzzUnpacking(f *testing.F) {
-	var request, reply blob.Writer
-	if packRequest(&request, &probe.SyncRequest{Batches: []probe.Batch{{Results: []probe.Result{{TTL: 3}, {Trace: &route.Trace{}}}}}}) != nil ||
-		packReply(&reply, &probe.SyncReply{Orders: []probe.Order{{ID: 3}, {Kind: probe.Trace}}}) != nil {
-		f.Fatal("they cannot be packed")
+	for _, p := range []packer{{}, {dense: true}} {
+		var request, reply blob.Writer
+		if p.packRequest(&request, &probe.SyncRequest{Batches: []probe.Batch{{Results: []probe.Result{{TTL: 3}, {Trace: &route.Trace{}}}}}}) != nil ||
+			p.packReply(&reply, &probe.SyncReply{Orders: []probe.Order{{ID: 3}, {Kind: probe.Trace}}}) != nil {
+			f.Fatal("they cannot be packed")
+		}
+		f.Add([]byte(request))
+		f.Add([]byte(reply))
 	}
-	f.Add([]byte(request))
-	f.Add([]byte(reply))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		items := len(unpackReply(new(blob.NewReader(data))).Orders)
-		for _, b := range unpackRequest(new(blob.NewReader(data))).Batches {
+		for _, b := range new(packer).unpackRequest(new(blob.NewReader(data))).Batches {
 			items += 1 + len(b.Results)
 		}
 		if items > 2*len(data) {

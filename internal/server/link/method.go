@@ -49,7 +49,13 @@ func (m Method[Req, Res]) call(ctx context.Context, n *Net, base string, req *Re
 	if n.Calling != nil {
 		n.Calling(string(m))
 	}
-	c := connect.NewClient[Req, Res](n, base+string(m), connect.WithCodec(cborCodec{}))
+	url := base + string(m)
+	kept, _ := n.clients.Load(url)
+	c, ok := kept.(*connect.Client[Req, Res])
+	if !ok {
+		c = connect.NewClient[Req, Res](n, url, connect.WithCodec(cborCodec{}))
+		n.clients.Store(url, c)
+	}
 	res, err := c.CallUnary(ctx, connect.NewRequest(req))
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -26,6 +27,8 @@ type Net struct {
 	*http.Client
 	scheme string
 	seen   seen
+	// clients holds one for each URL that a Method has called.
+	clients sync.Map
 	// Way, if set, returns what to put before a path where a server's own address will not do.
 	// Its context ends when calls under way will get no answer.
 	Way func(server string) (relay string, open context.Context)

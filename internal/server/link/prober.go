@@ -84,7 +84,7 @@ func (p *Prober) Sync(life context.Context, req *probe.SyncRequest) (*probe.Sync
 	if p.took = 0; err == nil {
 		p.took, p.silent, p.served, p.turns = time.Since(began), "", time.Now(), 0
 		if reply.Line && p.line == nil {
-			p.line = newLine(life, p.net, asked)
+			p.line = newLine(life, p.net, asked, reply.Dense)
 		}
 		if reply.Servers != nil {
 			p.listed = began
