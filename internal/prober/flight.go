@@ -86,6 +86,7 @@ func (fs *flights) find(r packet.Reply) *flight {
 // Receive takes in a reply that came at the given time, and reports whether it answers a probe.
 // Repeated replies, very late ones and other programs' do not.
 func (c *Core) Receive(at lease.Mono, r packet.Reply) bool {
+	c.latest = max(c.latest, at)
 	f := c.flights.find(r)
 	if f == nil || !r.From.Answers() || at-f.sent > maxWait {
 		return false

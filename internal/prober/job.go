@@ -275,7 +275,7 @@ func (c *Core) finish(j *job, r probe.Result) {
 		c.noteRequested(&r)
 	}
 	c.outbox.results = append(c.outbox.results, r)
-	c.outbox.urgent = c.outbox.urgent || j.order.Purpose != probe.Watch
+	c.outbox.weigh(c.latest, j.order)
 	c.end(j)
 }
 

@@ -110,6 +110,8 @@ func (p *process) now() lease.Mono { return time.Since(p.born) }
 func (p *process) loop(ctx context.Context) {
 	ticker := time.NewTicker(DefaultStep)
 	defer ticker.Stop()
+	onBeat := time.NewTimer(0) // which may fall between two steps
+	defer onBeat.Stop()
 	for ctx.Err() == nil {
 		p.checkSources()
 		p.countSharers()
@@ -119,9 +121,12 @@ func (p *process) loop(ctx context.Context) {
 			p.spoolMeanwhile()
 		} else if p.core.Due(p.now()) {
 			p.call(ctx)
+		} else if wait := p.core.nextSync() - p.now(); wait < DefaultStep && p.core.outbox.beat.known {
+			onBeat.Reset(wait)
 		}
 		select {
 		case <-ticker.C:
+		case <-onBeat.C:
 		case o := <-p.outcomes:
 			p.conclude(o)
 		}

@@ -53,6 +53,8 @@ type Server struct {
 	leaders  growing.List[*leader]
 	// unstarted holds those whose work has yet to begin.
 	unstarted chan *leader
+	// offices counts the terms in which it has led a shard.
+	offices atomic.Int64
 	// offers holds the writes that are being passed on to a leader, by id.
 	offers sync.Map
 	// debriefing is used only in a restored cluster.

@@ -13,6 +13,9 @@ const Version = 1
 // SyncEvery is how often a prober calls its leader. It has one call under way at a time.
 const SyncEvery = 150 * time.Millisecond
 
+// BeatEvery is how often a shard's probers may call together.
+const BeatEvery = 100 * time.Millisecond
+
 // NoticeWithin is how long a prober takes to report that it has ceased to watch.
 const NoticeWithin = 5 * time.Second
 
@@ -187,6 +190,8 @@ type SyncReply struct {
 	Line bool `cbor:"43,keyasint,omitempty"`
 	// Dense comes with Line from a server that reads more of a call packed than release 0.5.0 does.
 	Dense bool `cbor:"44,keyasint,omitempty"`
+	// Beat is how much later the request could have left, up to BeatEvery, to come with those of the shard's other probers. Release 0.5.0 does not say.
+	Beat time.Duration `cbor:"45,keyasint,omitempty"`
 }
 
 // IPVersions is a set of IP versions.

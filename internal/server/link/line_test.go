@@ -56,7 +56,7 @@ func TestALineCarriesWhatAnOrdinaryCallDoes(t *testing.T) {
 			req.Batches = []probe.Batch{{Epoch: 2, Seq: 9, Results: rapid.SliceOf(sparse[probe.Result]()).Draw(t, "results")}, {Epoch: 3, Seq: 1}}
 			reply := new(sparse[probe.SyncReply]().Draw(t, "reply"))
 			if rapid.Bool().Draw(t, "usual") {
-				reply = &probe.SyncReply{Nonce: reply.Nonce, Call: 7, Term: reply.Term, Now: reply.Now, Epoch: reply.Epoch, Acked: reply.Acked, List: reply.List, Unwatched: reply.Unwatched}
+				reply = &probe.SyncReply{Nonce: reply.Nonce, Call: 7, Term: reply.Term, Now: reply.Now, Epoch: reply.Epoch, Acked: reply.Acked, List: reply.List, Unwatched: reply.Unwatched, Beat: reply.Beat}
 			}
 			reply.Orders = rapid.SliceOf(sparse[probe.Order]()).Draw(t, "orders")
 			wantRequest, wantReply := asSent(t, req), asSent(t, reply)

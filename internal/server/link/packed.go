@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"reflect"
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -188,14 +189,15 @@ func (p *packer) packReply(w *blob.Writer, reply *probe.SyncReply) error {
 // packReplyHead begins a dense one with no CBOR.
 func (p *packer) packReplyHead(w *blob.Writer, r *probe.SyncReply) error {
 	rest := *r
-	rest.Nonce, rest.Call, rest.Term, rest.Now, rest.Epoch, rest.List, rest.Unwatched, rest.Acked, rest.Orders = 0, 0, 0, 0, 0, 0, 0, nil, nil
+	rest.Nonce, rest.Call, rest.Term, rest.Now, rest.Epoch, rest.List, rest.Unwatched, rest.Beat = 0, 0, 0, 0, 0, 0, 0, 0
+	rest.Acked, rest.Orders = nil, nil
 	if !p.dense || !reflect.ValueOf(&rest).Elem().IsZero() {
 		head := *r
 		head.Orders = nil
 		return writeCBOR(w, &head)
 	}
 	w.Bytes(nil)
-	for _, number := range [...]uint64{r.Nonce, r.Call, uint64(r.Term), uint64(r.Now), uint64(r.Epoch), r.List, uint64(r.Unwatched)} {
+	for _, number := range [...]uint64{r.Nonce, r.Call, uint64(r.Term), uint64(r.Now), uint64(r.Epoch), r.List, uint64(r.Unwatched), uint64(r.Beat)} {
 		w.Uint(number)
 	}
 	w.Len(len(r.Acked))
@@ -224,7 +226,7 @@ func unpackReplyHead(in *blob.Reader) *probe.SyncReply {
 		return r
 	}
 	r.Nonce, r.Call, r.Term, r.Now, r.Epoch = in.Uint(), in.Uint(), probe.Term(in.Uint()), route.Time(in.Uint()), probe.Epoch(in.Uint())
-	r.List, r.Unwatched = in.Uint(), probe.IPVersions(readByte(in))
+	r.List, r.Unwatched, r.Beat = in.Uint(), probe.IPVersions(readByte(in)), time.Duration(in.Uint())
 	for range in.Len() {
 		r.Acked = append(r.Acked, probe.BatchID{Epoch: probe.Epoch(in.Uint()), Seq: in.Uint()})
 	}
