@@ -108,6 +108,8 @@ func (p *pool) race(req *http.Request, body []byte, wait time.Duration) attempt 
 	start, order := time.Now(), p.order(req.Context())
 	ctx, cancel := context.WithTimeout(req.Context(), MaxAge)
 	defer cancel()
+	ctx, outrun := context.WithCancelCause(ctx)
+	defer outrun(link.ErrOutrun)
 	// An answer that is arriving is not asked for again: if the slow link is the caller's, the copies would have to share it.
 	var arrived atomic.Pointer[time.Time]
 	ctx = link.OnProgress(ctx, func() { arrived.Store(new(time.Now())) })

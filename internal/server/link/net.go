@@ -56,7 +56,7 @@ func New(config *tls.Config, dial DialFunc) *Net {
 	syncs.TLSClientConfig.NextProtos = nil
 	t.ForceAttemptHTTP2, t.MaxConnsPerHost = true, 32
 	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 3 * time.Second} // ends one that a partition left hanging
-	return &Net{scheme: "https://", Client: &http.Client{Transport: transports{t, syncs}}}
+	return &Net{scheme: "https://", Client: &http.Client{Transport: &transports{calls: t, syncs: syncs}}}
 }
 
 // dialSystem makes a connection that drops what it has not sent when it is closed. Otherwise the kernel would deliver
@@ -70,11 +70,22 @@ func dialSystem(ctx context.Context, network, address string) (net.Conn, error) 
 }
 
 // transports keeps Sync in HTTP/1, which costs both ends far less. A prober makes one at a time, and seldom gives it up.
-type transports struct{ calls, syncs *http.Transport }
+type transports struct {
+	calls, syncs *http.Transport
+	// shortcuts holds those of each server.
+	shortcuts sync.Map
+}
 
-func (t transports) RoundTrip(req *http.Request) (*http.Response, error) {
+func (t *transports) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.URL.Path == string(Sync) {
 		return t.syncs.RoundTrip(req)
+	}
+	if isShort(req) {
+		s, known := t.shortcuts.Load(req.URL.Host)
+		if !known {
+			s, _ = t.shortcuts.LoadOrStore(req.URL.Host, &shortcuts{server: req.URL.Host, dialer: t.syncs})
+		}
+		return s.(*shortcuts).roundTrip(req, t.calls)
 	}
 	if req.Body != nil && (req.ContentLength <= 0 || req.ContentLength > frameSize) && req.Body != http.NoBody {
 		req = req.WithContext(req.Context()) // a copy, which may be changed
@@ -92,7 +103,10 @@ type framed struct{ io.ReadCloser }
 
 func (f framed) Read(b []byte) (int, error) { return f.ReadCloser.Read(b[:min(len(b), frameSize)]) }
 
-func (t transports) CloseIdleConnections() {
+func (t *transports) CloseIdleConnections() {
+	for _, s := range t.shortcuts.Range {
+		s.(*shortcuts).rest()
+	}
 	t.calls.CloseIdleConnections()
 	t.syncs.CloseIdleConnections()
 }
