@@ -125,7 +125,6 @@ func (f *feed) fill() error {
 	if f.ready.Cap() > 8*linkBuffer {
 		f.ready = bytes.Buffer{}
 	}
-	time.Sleep(time.Until(f.due))
 	if f.next == nil && f.pulses() != f.pulsed {
 		return io.EOF
 	}
@@ -137,6 +136,7 @@ func (f *feed) fill() error {
 		}
 	}
 	if f.kind == urgentTraffic {
+		time.Sleep(time.Until(f.due)) // only now, or each write would cost a waking for nothing
 		f.due = time.Now().Add(urgentEvery)
 	}
 	for f.next != nil && f.ready.Len() < linkBuffer {

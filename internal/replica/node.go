@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -197,8 +198,11 @@ func Open(cfg Config) (*Node, error) {
 		heavy: make(chan struct{}, (runtime.GOMAXPROCS(0)*5+7)/8), checkpoints: make(chan struct{}, (runtime.GOMAXPROCS(0)+7)/8),
 		links: map[linkKey]*link{}, reach: reach.New(roster.IDOf(cfg.Name)), started: time.Now(),
 	}
-	n.pacer, n.gatherer = time.AfterFunc(0, n.nudge), time.AfterFunc(0, n.nudge)
-	n.arrivals.beat = time.AfterFunc(0, n.readersDue)
+	n.pacer, n.gatherer = unsetTimer(n.flushNow), unsetTimer(n.flushNow)
+	n.arrivals.beat = unsetTimer(func() {
+		n.arrivals.due.Store(true)
+		n.flushNow()
+	})
 	n.ways.Store(&map[string]*way{})
 	transport, ok := cfg.Client.Transport.(*http.Transport)
 	if !ok {
@@ -282,6 +286,15 @@ func (n *Node) flushSoon() {
 	}
 }
 
+// flushNow is for a timer's own goroutine, which need not wake the node's.
+func (n *Node) flushNow() { n.inspect(n.flush) }
+
+func unsetTimer(f func()) *time.Timer {
+	t := time.AfterFunc(time.Hour, f)
+	t.Stop()
+	return t
+}
+
 // nudge has the node's loop go round once more.
 func (n *Node) nudge() {
 	select {
@@ -301,7 +314,7 @@ func (n *Node) run() {
 		trust = time.After(trustAfter)
 	}
 	for {
-		n.inspect(n.flush)
+		n.flushNow()
 		select {
 		case <-n.wake:
 		case <-ticker.C:
@@ -421,6 +434,14 @@ func (n *Node) Status() Status {
 		s = c.Status()
 	})
 	return s
+}
+
+// Up names the servers that were heard in the last second or two, and this one.
+func (n *Node) Up() (names []string) {
+	n.inspect(func(c *core.Node) {
+		names = slices.DeleteFunc(c.Roster().Names(), func(name string) bool { return !c.Up(name) })
+	})
+	return names
 }
 
 // Version returns the cluster version whose rules may be used. It only rises.

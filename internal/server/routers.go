@@ -45,12 +45,7 @@ func (c *canvass) ask(life context.Context) {
 		return
 	}
 	if c.asked = time.Now(); time.Since(c.listed) >= routersWait {
-		c.servers, c.listed = nil, c.asked
-		for _, server := range s.Node().Status().Servers {
-			if server.Up || server.Name == s.cfg.Advertise {
-				c.servers = append(c.servers, server.Name)
-			}
-		}
+		c.servers, c.listed = s.Node().Up(), c.asked
 	}
 	_ = c.o.planning(func() {
 		for _, server := range c.servers {

@@ -165,8 +165,11 @@ func (g *group) behind(limit uint64) bool {
 	return !g.whole() || g.loading > 0 || committed > g.applied+limit
 }
 
+// Up is as in ServerStatus.
+func (n *Node) Up(name string) bool { return name == n.cfg.Name || n.up(n.peer(roster.IDOf(name))) }
+
 func (n *Node) serverStatus(server roster.Server, groups []GroupStatus) ServerStatus {
-	s := ServerStatus{Server: server, Up: server.Name == n.cfg.Name || n.up(n.peer(roster.IDOf(server.Name)))}
+	s := ServerStatus{Server: server, Up: n.Up(server.Name)}
 	for _, g := range groups {
 		if g.Leader == s.Name {
 			s.Leads++
