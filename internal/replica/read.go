@@ -17,9 +17,10 @@ const (
 	roundEvery = 8 * time.Millisecond
 	// While over crowd readers wait at once, and for crowdedFor after, they are confirmed on a beat. A round costs
 	// far more than a read does, and all groups' rounds of one beat share their packets. A lone reader never waits for it.
-	crowd       = 2
-	crowdedFor  = 100 * time.Millisecond
-	crowdedBeat = 4 * time.Millisecond
+	// A throng is confirmed half as often: its server is busy, and its readers wait longer for cores than for that.
+	crowd, throng = 2, 12
+	crowdedFor    = 100 * time.Millisecond
+	crowdedBeat   = 4 * time.Millisecond
 	// readersKept bounds a group's requests under way.
 	readersKept = 1 << 15
 )
@@ -85,6 +86,7 @@ type readers struct {
 	ticket uint64
 	err    error
 	ready  chan struct{}
+	joined atomic.Int64
 }
 
 // Read returns once the machine reflects every entry that was committed before the call.
@@ -98,7 +100,11 @@ type Reading struct {
 }
 
 // Join begins a Read.
-func (g *Group) Join() Reading { return Reading{g, g.join()} }
+func (g *Group) Join() Reading {
+	r := g.join()
+	r.joined.Add(1)
+	return Reading{g, r}
+}
 
 // Wait ends it, and may be repeated. It gives up at a deadline, unless that is zero.
 func (r Reading) Wait(ctx context.Context, deadline time.Time) error {
@@ -106,13 +112,6 @@ func (r Reading) Wait(ctx context.Context, deadline time.Time) error {
 	case <-r.with.ready:
 		return r.with.err
 	default:
-	}
-	n := r.group.node
-	if a := &n.arrivals; r.group.id == Catalog { // which every answer reads once
-		defer a.waiting.Add(-1)
-		if a.waiting.Add(1) > crowd {
-			a.crowdedUntil.Store(int64(n.mono() + crowdedFor))
-		}
 	}
 	var late <-chan time.Time
 	if !deadline.IsZero() {
@@ -127,7 +126,7 @@ func (r Reading) Wait(ctx context.Context, deadline time.Time) error {
 		return context.DeadlineExceeded
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-n.life.Done():
+	case <-r.group.node.life.Done():
 		return ErrStopped
 	}
 }
@@ -146,7 +145,7 @@ func (g *Group) join() *readers {
 
 // arrivals is what readers tell the node.
 type arrivals struct {
-	waiting, crowdedUntil atomic.Int64
+	crowdedUntil, throngedUntil atomic.Int64
 	// announced is set from when some group has new readers until the node has been round all groups. It does so once due is set.
 	announced, due atomic.Bool
 	beat           *time.Timer
@@ -156,16 +155,14 @@ type arrivals struct {
 func (n *Node) announce() {
 	switch a, now := &n.arrivals, n.mono(); {
 	case a.announced.Swap(true):
+	case int64(now) < a.throngedUntil.Load():
+		a.beat.Reset(2*crowdedBeat - now%(2*crowdedBeat))
 	case int64(now) < a.crowdedUntil.Load():
 		a.beat.Reset(crowdedBeat - now%crowdedBeat)
 	default:
-		n.readersDue()
+		a.due.Store(true)
+		n.nudge()
 	}
-}
-
-func (n *Node) readersDue() {
-	n.arrivals.due.Store(true)
-	n.nudge()
 }
 
 func (n *Node) admitReaders(c *core.Node) {
@@ -175,6 +172,23 @@ func (n *Node) admitReaders(c *core.Node) {
 	n.arrivals.announced.Store(false)
 	for _, g := range n.groups.All() {
 		g.admit(c)
+	}
+	n.countReaders()
+}
+
+// countReaders goes by the catalog, which every answer reads once.
+func (n *Node) countReaders() {
+	var waiting int64
+	all := n.Group(Catalog).readers
+	for _, r := range all[max(len(all)-throng-1, 0):] {
+		waiting += r.joined.Load()
+	}
+	until := int64(n.mono() + crowdedFor)
+	if waiting > crowd {
+		n.arrivals.crowdedUntil.Store(until)
+	}
+	if waiting > throng {
+		n.arrivals.throngedUntil.Store(until)
 	}
 }
 
