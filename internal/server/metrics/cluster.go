@@ -3,6 +3,7 @@ package metrics
 import (
 	"context"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,13 +55,22 @@ func (c cluster) Collect(out chan<- prometheus.Metric) {
 
 type sink chan<- prometheus.Metric
 
-// put takes labels as a name, its value, and so on.
+// descriptions holds one for each name. Making one for each of a large cluster's series took a quarter of a scrape.
+var descriptions sync.Map
+
+// put takes labels as a name, its value, and so on. A metric has the same labels' names each time.
 func (s sink) put(kind prometheus.ValueType, name, help string, value float64, labels ...string) {
-	fixed := prometheus.Labels{}
-	for i := 0; i < len(labels); i += 2 {
-		fixed[labels[i]] = labels[i+1]
+	every := func(from int) (some []string) {
+		for i := from; i < len(labels); i += 2 {
+			some = append(some, labels[i])
+		}
+		return some
 	}
-	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("changewatch_"+name, help, nil, fixed), kind, value)
+	desc, known := descriptions.Load(name)
+	if !known {
+		desc, _ = descriptions.LoadOrStore(name, prometheus.NewDesc("changewatch_"+name, help, every(0), nil))
+	}
+	s <- prometheus.MustNewConstMetric(desc.(*prometheus.Desc), kind, value, every(1)...)
 }
 
 func (s sink) gauge(name, help string, value float64, labels ...string) {
