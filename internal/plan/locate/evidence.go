@@ -94,23 +94,6 @@ func (m *Move) vanishes() bool {
 	return m.cut() && m.New.Stop == route.Dark && !slices.ContainsFunc(m.Zone.New, route.Addr.Answers)
 }
 
-// votes adds up weights by address.
-type votes map[route.Addr]float64
-
-// winner returns the address with most weight, and its share. A tie goes to the lowest.
-func (v votes) winner() (best route.Addr, share float64) {
-	all, most := 0.0, 0.0
-	for _, addr := range sorted(v) {
-		if all += v[addr]; v[addr] > most {
-			best, most = addr, v[addr]
-		}
-	}
-	if all == 0 {
-		return best, 0
-	}
-	return best, most / all
-}
-
 func sorted[V any](byAddr map[route.Addr]V) []route.Addr {
 	return slices.SortedFunc(maps.Keys(byAddr), route.Addr.Compare)
 }

@@ -106,7 +106,7 @@ func (v verdict) questions() []route.Addr {
 	hops = distinct(hops, mostAsked/2)
 	for _, t := range v.theories {
 		near, _ := t.near.winner()
-		for _, more := range [...][]route.Addr{sorted(t.own), v.routers.of(v.address(t)), sorted(t.near), v.routers.of(near), sorted(t.next)} {
+		for _, more := range [...][]route.Addr{t.own.hops(), v.routers.of(v.address(t)), t.near.hops(), v.routers.of(near), t.next.hops()} {
 			hops = append(hops, more[:min(len(more), mostAsked/8)]...)
 		}
 	}

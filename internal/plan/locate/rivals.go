@@ -18,7 +18,7 @@ func (v verdict) mayLieBeyond(t *theory) bool {
 		return false
 	}
 	next, _ := t.next.winner()
-	return !slices.ContainsFunc(sorted(t.next), func(hop route.Addr) bool { return hop.Answers() && !v.routers.same(hop, next) })
+	return !slices.ContainsFunc(t.next.hops(), func(hop route.Addr) bool { return hop.Answers() && !v.routers.same(hop, next) })
 }
 
 // allMoves is the share that counts as all, since a few traces are of routers converging.

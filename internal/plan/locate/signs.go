@@ -24,7 +24,7 @@ type theory struct {
 
 // seen reports whether it is of something that traces show, if only as a destination's answer.
 func (t *theory) seen() bool {
-	return !t.tunnel && t.deed != refused && (t.shape <= border || t.own[route.Silent] < t.weight/2)
+	return !t.tunnel && t.deed != refused && (t.shape <= border || t.own.of(route.Silent) < t.weight/2)
 }
 
 // theories returns those of some spots, the likeliest first. What is missing to one is the chance that it is none of them.
@@ -96,9 +96,9 @@ func (s *survey) theoriesOf(at *spot, most float64) (all []*theory) {
 		onBorders(outer)
 	case at.shape == border && at.deed == left:
 		v[borderInUse], v[borderCut] = min(share(at.near, s.inUse), share(at.own, s.inUse)), s.cut
-		v[borderBusy] = s.busy(at, sorted(at.own))
-		if at.near[route.Silent] < at.weight/2 {
-			v[borderBusy] = min(v[borderBusy], s.busy(at, sorted(at.near)))
+		v[borderBusy] = s.busy(at, at.own.hops())
+		if at.near.of(route.Silent) < at.weight/2 {
+			v[borderBusy] = min(v[borderBusy], s.busy(at, at.near.hops()))
 		}
 		add(at.border, isLostBorder)
 	case at.shape == border:
@@ -154,7 +154,7 @@ func (s *survey) linkSigns(at *spot, v *signs) (inner, outer sign) {
 		v[nearNovel] = 1 - share(at.near, s.known)
 		return isGainedLink, isGainedBorderLink
 	}
-	v[linkInUse], v[linkBusy] = one(s.inUse(at.hop)), s.busy(at, sorted(at.own))
+	v[linkInUse], v[linkBusy] = one(s.inUse(at.hop)), s.busy(at, at.own.hops())
 	v[linkLast] = (1 - s.cut) * at.last / at.weight
 	v[nearIdle], v[brokeHere] = 1-share(at.near, s.inUse), s.brokeAt(at)
 	v[lingers] = s.lingered(at)
@@ -166,7 +166,7 @@ func (s *survey) routerSigns(at *spot, v *signs) {
 	v[routerPassed] = one(s.passed(at.hop))
 	v[lingers] = s.lingered(at)
 	v[routerInUse] = share(at.own, s.inUse)
-	v[routerLeadsOn] = max(share(at.next, s.inUse)*(1-at.next[route.Silent]/at.weight), (1-s.cut)*at.last/at.weight)
+	v[routerLeadsOn] = max(share(at.next, s.inUse)*(1-at.next.of(route.Silent)/at.weight), (1-s.cut)*at.last/at.weight)
 	v[nearIdle], v[brokeHere] = 1-share(at.near, s.inUse), s.brokeAt(at)
 	_, in := at.own.winner()
 	_, out := at.next.winner()
@@ -177,7 +177,7 @@ func (s *survey) routerSigns(at *spot, v *signs) {
 func (s *survey) brokeAt(at *spot) float64 {
 	return one(s.cut < 0.5 && slices.ContainsFunc(at.moves, func(i int) bool {
 		m := &s.Moves[i]
-		return m.vanishes() && at.own[m.Old.At(m.Zone.OldAt+1)] > 0
+		return m.vanishes() && at.own.of(m.Old.At(m.Zone.OldAt+1)) > 0
 	}))
 }
 
@@ -191,9 +191,9 @@ func (s *survey) busy(at *spot, hops []route.Addr) float64 {
 }
 
 func (s *survey) manyRouters(hops votes) bool {
-	byRouter := votes{}
-	for _, hop := range sorted(hops) {
-		byRouter[s.routers.of(hop)[0]] += hops[hop]
+	var byRouter votes
+	for _, o := range hops {
+		byRouter.add(s.routers.of(o.hop)[0], o.weight)
 	}
 	_, most := byRouter.winner()
 	return most < 0.9
@@ -233,9 +233,9 @@ func (s *survey) known(hop route.Addr) bool {
 // share returns that of some answering hops' weight for which something holds. It is one if none answers.
 func share(hops votes, holds func(route.Addr) bool) float64 {
 	part, all := 0.0, 0.0
-	for _, hop := range sorted(hops) {
-		if hop.Answers() {
-			part, all = part+hops[hop]*one(holds(hop)), all+hops[hop]
+	for _, o := range hops {
+		if o.hop.Answers() {
+			part, all = part+o.weight*one(holds(o.hop)), all+o.weight
 		}
 	}
 	if all == 0 {

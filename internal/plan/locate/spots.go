@@ -171,7 +171,7 @@ func (s *survey) refuse(move, ttl int) {
 func (s *survey) note(move int, p place, way route.Route, ttl int) (*spot, float64) {
 	at := s.byPlace[p]
 	if at == nil {
-		at = &spot{place: p, near: votes{}, own: votes{}, next: votes{}, borders: map[atlas.Border]float64{}}
+		at = &spot{place: p, borders: map[atlas.Border]float64{}}
 		s.byPlace[p], s.spots = at, append(s.spots, at)
 	}
 	if n := len(at.moves); n > 0 && at.moves[n-1] == move {
@@ -179,9 +179,9 @@ func (s *survey) note(move int, p place, way route.Route, ttl int) (*spot, float
 	}
 	w := s.weights[move]
 	at.moves, at.weight = append(at.moves, move), at.weight+w
-	at.near[named(way.At(ttl-1))] += w
-	at.own[named(way.At(ttl))] += w
-	at.next[named(way.At(ttl+1))] += w
+	at.near.add(named(way.At(ttl-1)), w)
+	at.own.add(named(way.At(ttl)), w)
+	at.next.add(named(way.At(ttl+1)), w)
 	return at, w
 }
 

@@ -190,11 +190,11 @@ func (v verdict) touches(t *theory, hop route.Addr) bool {
 	weight := 0.0
 	for _, port := range v.routers.of(hop) {
 		if t.shape != router {
-			weight += t.near[port]
+			weight += t.near.of(port)
 		}
 		if t.shape != border {
-			weight += t.own[port]
+			weight += t.own.of(port)
 		}
 	}
-	return weight > t.weight/2 && t.own[route.Silent] < t.weight/2
+	return weight > t.weight/2 && t.own.of(route.Silent) < t.weight/2
 }

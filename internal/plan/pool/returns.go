@@ -100,6 +100,9 @@ func (r *returns) count(now route.Time) (back, all int) {
 
 // stirring reports whether an undo may be under way, so that the shards should look harder.
 func (r *returns) stirring(now route.Time) bool {
+	if now.Sub(r.spell.to) > lookLife { // every shard's call asks this of every event
+		return false
+	}
 	back, all := r.count(now)
 	return back > 0 && 10*back >= all
 }

@@ -16,8 +16,12 @@ func shared(q *scene.Site) bool { return q.OnTheWay || !q.AtRoot && !q.Empty() }
 // cede picks the paths that the account leaves to other events: only such sites report them, and no probe has shown them to be its own.
 func (a *Account) cede() {
 	a.ceded.Clear()
+	atStake := a.movedAt(func(q *scene.Site) bool { return shared(q) && !q.Cell.Past })
+	if atStake.AndNot(&a.shown); atStake.IsEmpty() {
+		return
+	}
 	for _, o := range a.desk.accounts {
-		if o == a || o.reported.IsEmpty() || o.e.Opened == 0 {
+		if o == a || !o.reported.Intersects(atStake) || o.e.Opened == 0 {
 			continue
 		}
 		own := a.movedAt(func(q *scene.Site) bool { return shared(q) && !q.Cell.Past && o.e.TakesOff(q.Cell.Hop) })
@@ -28,6 +32,12 @@ func (a *Account) cede() {
 	if a.ceded.AndNot(&a.shown); !a.ceded.IsEmpty() {
 		a.ceded.AndNot(a.movedAt(func(q *scene.Site) bool { return !shared(q) }))
 	}
+}
+
+// OthersReport reports whether any other event claims a path, without asking each of the hundreds that may be live.
+func (a *Account) OthersReport(d routeset.Dest) bool {
+	n := a.v.Claimed(d)
+	return n > 1 || n == 1 && !a.Reports(d)
 }
 
 // Cedes reports whether it leaves a path so.

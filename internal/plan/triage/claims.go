@@ -71,11 +71,14 @@ func (p *Triage) offer(now route.Time, c *looseChange) {
 func (p *Triage) claim(e *scene.Footprint, c *looseChange) int {
 	age := c.Key.At.Sub(e.Began)
 	young := age > -term.EarlySign && age < term.Converging && !e.Ebbing(c.Key.At)
-	stack := c.V.Formers(c.Dest)
 	k, keyed := p.key(e, c)
-	switch {
-	case p.cutsAlike(e, c):
+	if p.cutsAlike(e, c) {
 		return 2
+	}
+	if !keyed && !young && !mayResemble(e, c) { // as for nearly all of the hundreds that are live
+		return 0
+	}
+	switch stack := c.V.Formers(c.Dest); {
 	case p.books.ReportOf(e).CutBefore(c.Change), e.BypassedBy(c.Change), e.MendedBy(c.Change), e.AvoidedBy(c.Change), p.books.ReportOf(e).IsAnothers(c.Path):
 	case keyed && k.Sure && !k.Mark.Joined:
 		return 4
@@ -95,9 +98,13 @@ func (p *Triage) claim(e *scene.Footprint, c *looseChange) int {
 	return 0
 }
 
-func (p *Triage) resembles(e *scene.Footprint, c *looseChange) bool {
+func mayResemble(e *scene.Footprint, c *looseChange) bool {
 	age := c.Key.At.Sub(e.Began)
-	return age > -term.EarlySign && age < term.Pursuit && !e.Ebbing(c.Key.At) && p.books.ReportOf(e).Resembles(c.Change)
+	return !e.Background && age > -term.EarlySign && age < term.Pursuit && !e.Ebbing(c.Key.At)
+}
+
+func (p *Triage) resembles(e *scene.Footprint, c *looseChange) bool {
+	return mayResemble(e, c) && p.books.ReportOf(e).Resembles(c.Change)
 }
 
 // cutsAlike reports whether a change has cut a path off, for good, where a narrow event cuts off others of its origin.

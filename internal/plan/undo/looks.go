@@ -176,7 +176,7 @@ func (a *looker) panelled(now route.Time) []*site.Part {
 
 // keptAway reports whether a later event that is no failure of the detour would keep a path from returning, or have it return at another TTL.
 func (a *looker) keptAway(d routeset.Dest) bool {
-	return slices.ContainsFunc(a.e.p.books.AccountsAt(a.v), func(o *report.Account) bool {
+	return a.OthersReport(d) && slices.ContainsFunc(a.e.p.books.AccountsAt(a.v), func(o *report.Account) bool {
 		// A new leader has not seen the traces that showed the detour.
 		onDetour := func(q *scene.Site) bool {
 			return a.e.TimesJoined(q.Cell.Hop) > 0 || a.e.Began < a.e.p.Start && a.e.Ledger() != nil && !a.e.p.State.Before(a.e.Ledger(), a.v.VantagePoint, d).Crosses(q.Cell.Hop)
