@@ -40,6 +40,8 @@ type impactPart struct {
 	Hidden, Perhaps uint32
 }
 
+func (q *impactQuestion) sumUp(part *impactPart) { q.known.sumUp(part.Victims) }
+
 // Crossing returns the paths that cross a place, with the ways around it that they have been seen to take. at says whether a cause is there.
 func (s *Service) Crossing(ctx context.Context, place border.Place, at func(*api.Cause) bool, req *api.GetImpactRequest) (*api.GetImpactResponse, error) {
 	top, errTop := pageSize(req.GetTop(), 10, 1000)

@@ -27,6 +27,10 @@ type op[Req, Res any] struct {
 // brief is a question that a shard answers in a moment. One goroutine then asks them all, in the order of their numbers.
 type brief interface{ brief() bool }
 
+// pooled is a question in which the shards of one server add up a part of their answers. It is put with askAll.
+// Once they have all answered, sumUp is called with each one's answer, and moves the sums into the first.
+type pooled[Res any] interface{ sumUp(*Res) }
+
 func newOp[Req, Res any](name string, run func(*read, *Req) (*Res, error)) op[Req, Res] {
 	o := op[Req, Res]{name, run}
 	forwarded[name] = o.serve
@@ -105,6 +109,9 @@ func (o op[Req, Res]) askHere(a *answer, shards []int, req func(index int) *Req)
 	}
 	parts = make(map[int]*Res, len(held))
 	for i, index := range held {
+		if q, ok := any(req(index)).(pooled[Res]); ok {
+			q.sumUp(answers[i])
+		}
 		parts[index] = answers[i]
 	}
 	return parts, absent, nil

@@ -8,68 +8,108 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/catalog"
-	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-// profiles is what one ranking has read of destinations in the catalog. The shards that a server ranks together share it,
-// since they have the same destinations, and reading those would take nine tenths of their time.
+// profiles is what one ranking has read of destinations in the catalog, and has added up. The shards that a server ranks together
+// share it, since they have the same destinations, and reading those and naming their origins would take nine tenths of their time.
 type profiles struct {
 	mu      sync.Mutex
 	numbers route.Numbering
 	all     []profile
-	kinds   map[string]*kind
+	// lately holds by a shard's own number the one that a destination had at the shard before. Most number them alike.
+	lately []uint32
+	// kinds begins with that of the destinations which the filter leaves out.
+	kinds  []kind
+	byName map[kindName]int32
 }
 
-// profile is the load of one path to a destination, and what that is ranked under. It is zero if the filter leaves it out.
+// profile is the weight of one path to a destination, and what that is ranked under. It is zero if the filter leaves it out.
 type profile struct {
-	load
-	kind *kind
+	weight float64
+	kind   int32
 }
+
+type kindName struct {
+	origin route.ASN
+	// labels are joined by labelGap.
+	labels string
+}
+
+// labelGap is in no text.
+const labelGap = "\xff"
 
 type kind struct {
-	origin string
-	labels []string
+	kindName
+	load
 }
 
-func (p *profiles) of(r *read, f filter, dests []routeset.Dest, addrs []route.Addr) ([]profile, error) {
+// of appends the profiles of some destinations.
+func (p *profiles) of(each []profile, r *read, f filter, dests []uint32, addrs []route.Addr) ([]profile, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	each := make([]profile, len(dests))
-	return each, r.work(func() error {
+	if p.kinds == nil {
+		p.kinds, p.byName = make([]kind, 1), map[kindName]int32{}
+	}
+	p.lately = append(p.lately, make([]uint32, max(int(dests[len(dests)-1])+1-len(p.lately), 0))...)
+	err := r.work(func() error {
 		r.store.Catalog(func(c *catalog.State) {
-			for i, d := range dests {
-				n := p.numbers.Add(addrs[d])
-				if int(n) == len(p.all) {
-					p.all = append(p.all, p.read(c, f, addrs[d]))
+			for _, d := range dests {
+				n := p.lately[d]
+				if int(n) >= len(p.all) || p.numbers.Addrs()[n] != addrs[d] {
+					if n = p.numbers.Add(addrs[d]); int(n) == len(p.all) {
+						p.all = append(p.all, p.read(c, f, addrs[d]))
+					}
 				}
-				each[i] = p.all[n]
+				each, p.lately[d] = append(each, p.all[n]), n
 			}
 		})
 		return nil
 	})
+	return each, err
 }
 
 func (p *profiles) read(c *catalog.State, f filter, dest route.Addr) profile {
-	if !f.matches(c, dest) {
+	if !f.anyDest() && !f.matches(c, dest) {
 		return profile{}
 	}
-	var k kind
-	as, labels := f.owner(c, dest)
-	if as != 0 {
-		k.origin = "AS" + strconv.Itoa(int(as))
-	}
+	var texts []string
+	origin, labels := f.owner(c, dest)
 	for key, value := range labels {
 		if key != catalog.WeightLabel {
-			k.labels = append(k.labels, key+"="+value)
+			texts = append(texts, key+"="+value)
 		}
 	}
-	slices.Sort(k.labels)
-	name := k.origin + "\xff" + strings.Join(k.labels, "\xff") // which no text holds
-	if p.kinds == nil {
-		p.kinds = map[string]*kind{}
+	slices.Sort(texts)
+	name := kindName{origin, strings.Join(texts, labelGap)}
+	k := p.byName[name]
+	if k == 0 {
+		k, p.kinds = int32(len(p.kinds)), append(p.kinds, kind{kindName: name})
+		p.byName[name] = k
 	}
-	if p.kinds[name] == nil {
-		p.kinds[name] = new(k)
+	return profile{c.Weights().Of(dest), k}
+}
+
+// count adds so many paths to each of some destinations.
+func (p *profiles) count(each []profile, paths []uint32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, n := range paths {
+		k := &p.kinds[each[i].kind]
+		k.Paths, k.Weight = k.Paths+n, k.Weight+float64(n)*each[i].weight
 	}
-	return profile{load{Paths: 1, Weight: c.Weights().Of(dest)}, p.kinds[name]}
+}
+
+// sumUp moves what has been counted into one shard's answer, which then stands for all of them.
+func (p *profiles) sumUp(v *victims) {
+	for _, k := range p.kinds[min(len(p.kinds), 1):] {
+		if k.origin != 0 {
+			v.Origins.add("AS"+strconv.Itoa(int(k.origin)), k.load)
+		}
+		if k.labels != "" {
+			for label := range strings.SplitSeq(k.labels, labelGap) {
+				v.Labels.add(label, k.load)
+			}
+		}
+	}
+	p.kinds = nil
 }

@@ -15,7 +15,6 @@ import (
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
-	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -27,15 +26,15 @@ type load struct {
 }
 
 // loads adds up paths by something that they have in common.
-type loads[K comparable] map[K]load
+type loads map[string]load
 
-func (l loads[K]) add(key K, more load) {
+func (l loads) add(key string, more load) {
 	l[key] = load{Paths: l[key].Paths + more.Paths, Weight: l[key].Weight + more.Weight}
 }
 
 // victims are an event's reported paths at one shard.
 type victims struct {
-	VPs, Origins, Labels loads[string]
+	VPs, Origins, Labels loads
 }
 
 type victimsQuestion struct {
@@ -87,29 +86,34 @@ func (a *answer) rank(e *event.Event, f filter, top int, res *api.GetEventRespon
 }
 
 func rankAll(parts []*victims, top int, res *api.GetEventResponse) {
-	ranked := func(of func(*victims) loads[string], fold func(string) string) (shares []*api.Share) {
-		sum, spelt := loads[string]{}, wire.Spellings{}
+	ranked := func(of func(*victims) loads, fold func(string) string) (shares []*api.Share) {
+		byKey := map[string]*api.Share{}
 		for _, part := range parts {
 			for name, l := range of(part) {
 				key := fold(name)
-				sum.add(key, l)
-				spelt.Note(key, name)
+				share := byKey[key]
+				if share == nil {
+					share = &api.Share{Name: name}
+					byKey[key], shares = share, append(shares, share)
+				}
+				share.Name, share.Paths, share.Weight = min(share.GetName(), name), share.GetPaths()+l.Paths, share.GetWeight()+l.Weight
 			}
 		}
-		for _, name := range slices.SortedFunc(maps.Keys(sum), func(a, b string) int {
-			return cmp.Or(cmp.Compare(sum[b].Weight, sum[a].Weight), cmp.Compare(sum[b].Paths, sum[a].Paths), cmp.Compare(a, b))
-		}) {
-			shares = append(shares, &api.Share{Name: spelt[name], Paths: sum[name].Paths, Weight: sum[name].Weight})
-		}
+		slices.SortFunc(shares, func(a, b *api.Share) int {
+			if order := cmp.Or(cmp.Compare(b.GetWeight(), a.GetWeight()), cmp.Compare(b.GetPaths(), a.GetPaths())); order != 0 {
+				return order
+			}
+			return cmp.Compare(fold(a.GetName()), fold(b.GetName()))
+		})
 		return shares
 	}
 	exactly := func(name string) string { return name }
-	vps := ranked(func(v *victims) loads[string] { return v.VPs }, exactly)
+	vps := ranked(func(v *victims) loads { return v.VPs }, exactly)
 	for _, vp := range vps {
 		res.Weight += vp.GetWeight()
 	}
-	origins := ranked(func(v *victims) loads[string] { return v.Origins }, exactly)
-	labels := ranked(func(v *victims) loads[string] { return v.Labels }, wire.FoldLabel)
+	origins := ranked(func(v *victims) loads { return v.Origins }, exactly)
+	labels := ranked(func(v *victims) loads { return v.Labels }, wire.FoldLabel)
 	res.TopVantagePoints, res.TopOrigins, res.TopLabels = vps, origins, labels
 	wire.CutRankings(res, top)
 }
@@ -143,53 +147,53 @@ var victimsOp = newOp("ranking", func(r *read, q *victimsQuestion) (*victims, er
 	return r.victimsAmong(sets, addrs, rest, &q.known)
 })
 
-// victimsAmong adds up those of some paths that pass a filter. addrs are the shard's destinations.
+func (q *victimsQuestion) sumUp(v *victims) { q.known.sumUp(v) }
+
+// victimsAmong adds up those of some paths that pass a filter: by vantage point in its result, and otherwise in known.
+// addrs are the shard's destinations.
 func (r *read) victimsAmong(sets map[route.VP]*roaring.Bitmap, addrs []route.Addr, f filter, known *profiles) (*victims, error) {
-	v, byKind := &victims{loads[string]{}, loads[string]{}, loads[string]{}}, loads[*kind]{}
-	hit := roaring.FastOr(slices.Collect(maps.Values(sets))...)
-	for dests := range slices.Chunk(slices.Collect(routeset.Dests(hit)), destsAtOnce) {
-		each, err := known.of(r, f, dests, addrs)
+	v, hit := &victims{loads{}, loads{}, loads{}}, roaring.FastOr(slices.Collect(maps.Values(sets))...)
+	atOnce := min(hit.GetCardinality(), destsAtOnce)
+	each, buf, paths := make([]profile, atOnce), make([]uint32, atOnce), make([]uint32, atOnce)
+	for rest := hit.ManyIterator(); ; {
+		dests := buf[:rest.NextMany(buf)]
+		if len(dests) == 0 {
+			return v, nil
+		}
+		each, err := known.of(each[:0], r, f, dests, addrs)
 		if err == nil {
 			err = r.work(func() error {
-				for i, sum := range spread(dests, each, sets, v.VPs) {
-					byKind.add(each[i].kind, sum)
-				}
+				spread(dests, each, sets, paths, v.VPs)
 				return nil
 			})
 		}
 		if err != nil {
 			return nil, err
 		}
+		known.count(each, paths[:len(dests)])
 	}
-	delete(byKind, nil)
-	for k, l := range byKind {
-		if k.origin != "" {
-			v.Origins.add(k.origin, l)
-		}
-		for _, label := range k.labels {
-			v.Labels.add(label, l)
-		}
-	}
-	return v, nil
 }
 
-// spread adds up, by destination and by vantage point, the paths to some destinations.
-func spread(dests []routeset.Dest, each []profile, sets map[route.VP]*roaring.Bitmap, byVP loads[string]) []load {
-	byDest := make([]load, len(dests))
+// spread counts the paths to each of some destinations, and adds them up by vantage point.
+func spread(dests []uint32, each []profile, sets map[route.VP]*roaring.Bitmap, paths []uint32, byVP loads) {
+	clear(paths)
 	for vp, set := range sets {
 		var sum load
 		i, rest := 0, set.Iterator()
-		for rest.AdvanceIfNeeded(uint32(dests[0])); rest.HasNext() && rest.PeekNext() <= uint32(dests[len(dests)-1]); {
-			for d := routeset.Dest(rest.Next()); dests[i] < d; {
+		for rest.AdvanceIfNeeded(dests[0]); rest.HasNext(); {
+			d := rest.Next()
+			if d > dests[len(dests)-1] {
+				break
+			}
+			for dests[i] < d {
 				i++
 			}
-			for _, l := range []*load{&sum, &byDest[i]} {
-				l.Paths, l.Weight = l.Paths+each[i].Paths, l.Weight+each[i].Weight
+			if each[i].kind != 0 {
+				paths[i], sum.Paths, sum.Weight = paths[i]+1, sum.Paths+1, sum.Weight+each[i].weight
 			}
 		}
 		if sum.Paths > 0 {
 			byVP.add(string(vp), sum)
 		}
 	}
-	return byDest
 }
