@@ -69,7 +69,7 @@ func New(servers []string, opts Options) (*Client, error) {
 
 func over(p *pool) *Client {
 	// Compression would cost a server more than the answer does.
-	url, options := p.net.URL(p.servers[0], ""), connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(markReads))
+	url, options := p.net.URL(p.servers[0], ""), connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(markReads, alike{}))
 	return &Client{api.NewChangewatchClient(p, url, options), api.NewAccessClient(p, url, options, connect.WithProtoJSON()), p}
 }
 

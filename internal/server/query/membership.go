@@ -25,8 +25,6 @@ const (
 	updateBytes = 3 << 20
 	// accountBytes is the most that an account takes besides its sets.
 	accountBytes = 256
-	// numbersAtOnce is the most destinations that one update numbers for one shard.
-	numbersAtOnce = 16_384
 )
 
 // bookMark is how far a reader has come in the catalog.
@@ -83,10 +81,16 @@ type membersQuestion struct {
 	Book bookMark
 	// Merged lists the merged events that it is to hear of.
 	Merged []event.ID
+	// Like, if set, is a run that the reader is being sent. A shard that would go on so answers with an empty numbering.
+	Like *run `cbor:",omitempty"`
 }
 
 // GetMembership returns what has changed in events' paths since a cursor.
 func (s *Service) GetMembership(ctx context.Context, req *api.MembershipRequest) (*api.MembershipUpdate, error) {
+	return s.membership(ctx, req, takesAlike(ctx) && !s.store.Mixed())
+}
+
+func (s *Service) membership(ctx context.Context, req *api.MembershipRequest, alike bool) (*api.MembershipUpdate, error) {
 	states, err := parseStates(req.GetStates())
 	if err != nil {
 		return nil, err
@@ -114,24 +118,45 @@ func (s *Service) GetMembership(ctx context.Context, req *api.MembershipRequest)
 			merged = append(merged, e.ID)
 		}
 	}
-	parts, err := membersOp.askEach(a, a.shardsOf(""), func(index int) *membersQuestion {
-		return &membersQuestion{
-			Event: id, States: states, From: from.Shards[index], Midway: midways[index], Room: s.updateBytes / len(from.Shards),
-			Numbered: req.GetNoNumberings(), Book: book, Merged: merged,
-		}
-	})
+	ask := func(like *run, room int) ([]*api.MembershipUpdate, error) {
+		return membersOp.askEach(a, a.shardsOf(""), func(index int) *membersQuestion {
+			return &membersQuestion{
+				Event: id, States: states, From: from.Shards[index], Midway: midways[index], Room: room / len(from.Shards),
+				Numbered: req.GetNoNumberings(), Book: book, Merged: merged, Like: like,
+			}
+		})
+	}
+	var like *run
+	var shared []*api.Numbering
+	parts, err := ask(nil, s.updateBytes)
+	if err == nil && alike {
+		shared = make([]*api.Numbering, 1)
+		like, shared[0], err = a.patternFor(parts)
+	}
+	if like == nil {
+		shared = nil
+	} else {
+		parts, err = ask(like, s.updateBytes/2)
+	}
 	if err != nil {
 		return nil, err
 	}
 	res, origins := &api.MembershipUpdate{AsOf: a.asOf(), More: n.behind}, s.origins()
-	to, size := cursor{Event: id, Book: book, Shards: from.Shards}, 0
+	to, size := cursor{Event: id, Book: book, Shards: from.Shards}, proto.Size(&api.MembershipUpdate{Numberings: shared})
 	for i, part := range parts {
 		// A shard sends at least one account, however large.
 		if size > 0 && size+proto.Size(part) > s.updateBytes*7/6 {
 			res.More = true
 			continue
 		}
-		res.Numberings, res.Accounts = append(res.Numberings, part.Numberings...), append(res.Accounts, part.Accounts...)
+		for _, numbering := range part.GetNumberings() {
+			if len(numbering.GetDestinations()) > 0 {
+				res.Numberings = append(res.Numberings, numbering)
+			} else if numbering.GetShard() != shared[0].GetShard() {
+				shared = append(shared, numbering)
+			}
+		}
+		res.Accounts = append(res.Accounts, part.Accounts...)
 		res.More, size = res.More || part.More, size+proto.Size(part)
 		var reached shardCursor
 		if err := parseToken(part.Cursor, &reached); err != nil {
@@ -142,6 +167,7 @@ func (s *Service) GetMembership(ctx context.Context, req *api.MembershipRequest)
 		}
 		unmerged = append(unmerged, reached.Unmerged...)
 	}
+	res.Numberings = append(shared, res.Numberings...)
 	// A reader drops a merged event's paths. So it hears of the merge only once every shard has passed them on.
 	for _, e := range events {
 		if slices.Contains(unmerged, e.ID) {
@@ -203,17 +229,27 @@ var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.Members
 	var deltas []delta
 	var rest *midway
 	var unmerged []event.ID
-	err := r.step(func(s *shard.State) (err error) {
+	var alike bool
+	var err error
+	if q.Like != nil && q.Like.First == q.From.Dests {
+		if alike, err = r.has(*q.Like); err != nil {
+			return nil, err
+		}
+	}
+	err = r.step(func(s *shard.State) (err error) {
 		unmerged = slices.DeleteFunc(slices.Clone(q.Merged), func(id event.ID) bool { return s.Event(id) == nil || s.Event(id).Closed })
 		_, addrs := s.Table().Numbered()
 		if q.From.Version > s.Version() || q.From.Dests < 0 || q.From.Dests > len(addrs) {
 			return errToken
 		}
 		// Accounts wait until the reader can tell what their numbers mean.
-		if !q.Numbered {
+		if alike {
+			res.More, rest = true, q.Midway
+			return nil
+		} else if !q.Numbered {
 			unnumbered = addrs[q.From.Dests:]
 		}
-		most, room := numbersThatFit(unnumbered, q.Room)
+		most, room := numbersThatFit(unnumbered[:min(len(unnumbered), numbersAtOnce)], q.Room)
 		if res.More = len(unnumbered) > most; res.More {
 			unnumbered, rest = unnumbered[:most], q.Midway
 			return nil
@@ -228,7 +264,10 @@ var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.Members
 	if err != nil {
 		return nil, err
 	}
-	if to.Dests += len(unnumbered); len(unnumbered) > 0 {
+	if alike {
+		to.Dests += q.Like.Length
+	}
+	if to.Dests += len(unnumbered); to.Dests > q.From.Dests {
 		res.Numberings = []*api.Numbering{{Shard: uint32(r.index), First: uint32(q.From.Dests), Destinations: wire.Addrs(unnumbered)}}
 	}
 	for _, d := range deltas {
@@ -238,18 +277,6 @@ var membersOp = newOp("members", func(r *read, q *membersQuestion) (*api.Members
 	res.Cursor = token(shardCursor{to, rest, unmerged})
 	return res, nil
 })
-
-// numbersThatFit returns how many destinations go in one update, which is one at least if there are any, and the room that is left.
-func numbersThatFit(dests []route.Addr, room int) (n, left int) {
-	for ; n < min(len(dests), numbersAtOnce) && (n == 0 || room > 0); n++ {
-		if dests[n].IP().Is4() {
-			room -= 2 + len("255.255.255.255")
-		} else {
-			room -= 2 + len("ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff")
-		}
-	}
-	return n, room
-}
 
 // deltas returns the news of the accounts from a place on, as far as there is room, and where that leaves off.
 func (r *read) deltas(s *shard.State, q *membersQuestion, from *midway, room int) (deltas []delta, rest *midway, err error) {

@@ -45,7 +45,13 @@ func TestACopyOfTheMembershipStaysTrue(t *testing.T) {
 			return w.cat.Events().Get(rapid.SampledFrom(ids).Draw(t, "event"))
 		}
 		part := func(t *rapid.T) (more bool) {
-			u := must(rapid.SampledFrom(servers).Draw(t, "server").GetMembership(t.Context(), &api.MembershipRequest{Cursor: members.Cursor, States: states}))
+			s := rapid.SampledFrom(servers).Draw(t, "server")
+			next := s.GetMembership
+			if rapid.Bool().Draw(t, "alike") {
+				next = s.MembershipAlike
+			}
+			u := must(next(t.Context(), &api.MembershipRequest{Cursor: members.Cursor, States: states}))
+			u.FillNumberings()
 			if err := members.Apply(u); err != nil {
 				t.Fatal(err)
 			}
