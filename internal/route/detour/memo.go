@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// mostKept holds a shard's part of an alert's sample, a few first pages and the popular paths, in half a MiB.
-	mostKept = 1024
+	// mostKept holds an alert's sample of an event that lies in one shard, in about 2 MiB.
+	mostKept = 4096
 	// metBits remember the questions that came once. They are cleared when an eighth are set.
-	metBits = 1 << 14
+	metBits = 1 << 16
 )
 
 // memo keeps what one model has said to the questions that came twice. A long list asks each once, and so leaves little here.

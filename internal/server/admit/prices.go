@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"runtime"
 	"time"
 
@@ -48,7 +49,7 @@ func (d *Door) laneOf(req connect.AnyRequest) (l *lane, light bool) {
 			return d.long, true
 		}
 	case api.ChangewatchListPathsProcedure:
-		if r, ok := req.Any().(*api.ListPathsRequest); ok && indexed(r) && d.brief.AllowN(now, 1+int(r.GetPageSize())/12+shards/16) {
+		if r, ok := req.Any().(*api.ListPathsRequest); ok && indexed(r) && d.brief.AllowN(now, 1+mostListed(r)/12+shards/16) {
 			return d.long, true
 		}
 	}
@@ -62,7 +63,10 @@ func onlyCounted(r *api.ListEventsRequest) bool {
 
 // indexed reports whether a page of paths is short, and is read straight from an event's ledgers or from the index of hops.
 func indexed(r *api.ListPathsRequest) bool {
-	sifted := r.GetFilter() != nil || len(r.GetOnly()) > 0 || r.GetOneIn() > 1 || r.GetUnreachable() || r.GetEventId() != 0 && r.GetThrough() != ""
+	sifted := r.GetFilter() != nil || r.GetOneIn() > 1 || r.GetUnreachable() || r.GetEventId() != 0 && r.GetThrough() != ""
 	past := r.GetAt() != nil || r.GetZonesOf() != nil || r.GetExposedBy() != 0 || r.GetDetails()
-	return !sifted && !past && r.GetPageSize() > 0 && r.GetPageSize() <= briefPage
+	return !sifted && !past && mostListed(r) > 0 && mostListed(r) <= briefPage
 }
+
+// mostListed is zero if the request leaves that to the server.
+func mostListed(r *api.ListPathsRequest) int { return cmp.Or(len(r.GetOnly()), int(r.GetPageSize())) }

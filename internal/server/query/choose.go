@@ -49,9 +49,9 @@ type choice struct {
 // accounted reports whether the paths have states.
 func (c *choice) accounted() bool { return c.Event != nil || c.Zones != nil }
 
-// unsifted reports whether every path that an index or an account gives for a vantage point is chosen.
+// unsifted reports whether every path that an index or an account gives for a vantage point is chosen, or is if Only names it.
 func (c *choice) unsifted() bool {
-	return c.Filter.anyDest() && len(c.Only) == 0 && c.OneIn <= 1 && !c.CutShort && !c.CutOff && c.Own == nil && c.Region == nil
+	return c.Filter.anyDest() && c.OneIn <= 1 && !c.CutShort && !c.CutOff && c.Own == nil && c.Region == nil
 }
 
 func (a *answer) parseChoice(req *api.ListPathsRequest) (c choice, err error) {
@@ -267,9 +267,13 @@ func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths 
 			paths = roaring.New()
 			return nil
 		}
-		if c.Event != nil && c.unsifted() && enough <= pathsAtOnce {
+		if c.Event != nil && c.unsifted() && (named.Bitmap != nil || enough <= pathsAtOnce) { // which spares copying the account
 			account, err := c.account(s, vp)
-			paths, rest = firstPaths(account, c.States, first, max(enough, 1))
+			if named.Bitmap != nil {
+				paths = namedPaths(account, c.States, named.Bitmap)
+			} else {
+				paths, rest = firstPaths(account, c.States, first, max(enough, 1))
+			}
 			return err
 		}
 		paths, past, err = c.latest(s, vp)
@@ -306,6 +310,17 @@ func (c *chooser) chooseFrom(index int, first routeset.Dest, enough int) (paths 
 		return nil, 0, err
 	}
 	return narrow(paths), rest, nil
+}
+
+// namedPaths returns those of some paths that an account has in some states.
+func namedPaths(account *ledger.Account, states []ledger.State, named *roaring.Bitmap) *roaring.Bitmap {
+	paths := roaring.New()
+	for d := range routeset.Dests(named) {
+		if wanted(states, account.State(d)) {
+			paths.Add(uint32(d))
+		}
+	}
+	return paths
 }
 
 // firstPaths returns up to n of an account's paths in some states, from first on, and the next one or zero.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -286,4 +287,31 @@ func (m addressed) Forward(ctx context.Context, call *query.Call) (*query.Reply,
 	m.number = must(strconv.Atoi(call.To))
 	m.calls[m.number].Add(1)
 	return query.New(m).Answer(ctx, call)
+}
+
+func TestNamedPathsAreAskedOfTheirOwnShardsAlone(t *testing.T) {
+	w := newWorld(t)
+	e := w.westFails()
+	for seed := range uint64(50) {
+		rng, req := rand.New(rand.NewPCG(seed, 1)), &api.ListPathsRequest{EventId: uint64(e.ID), Routes: true, PageSize: 3}
+		named, theirs := map[string]bool{}, map[int]bool{}
+		for range 1 + rng.IntN(9) {
+			vp, d := vpName(rng.IntN(1+int(seed)%vps)), dest(rng.IntN(8)).String()
+			req.Only, named[string(vp)+d], theirs[shard.Of(vp, shards)] = append(req.Only, &api.PathKey{VantagePoint: string(vp), Destination: d}), true, true
+		}
+		if seed%2 == 0 {
+			req.States = []api.PathState{api.PathState_PATH_STATE_INFERRED_CHANGED}
+		}
+		plain := slices.DeleteFunc(listAll(query.New(w.still()), &api.ListPathsRequest{EventId: req.GetEventId(), Routes: true, States: req.GetStates()}),
+			func(p *api.Path) bool { return !named[p.GetVantagePoint()+p.GetDestination()] })
+		var store query.Store = w.still()
+		for index := range shards {
+			if !theirs[index] {
+				store = oneDown{w.still(), index}
+			}
+		}
+		if got := listAll(query.New(store), req); !slices.EqualFunc(got, plain, func(a, b *api.Path) bool { return proto.Equal(a, b) }) {
+			t.Errorf("seed %d: got %v, want %v", seed, got, plain)
+		}
+	}
 }

@@ -43,8 +43,11 @@ func (*pathsQuestion) brief() bool { return true }
 // short reports whether a shard makes its whole part in no more time than a long answer takes for one step.
 // It would wait longer for its turns, of which each vantage point takes two, than it works.
 func (q *pathsQuestion) short() bool {
-	c := &q.Choice
-	return q.Page.Size < pathsAtOnce && !q.Details && c.unsifted() && c.At == 0 && c.Zones == nil && c.ExposedBy == nil && (c.Event == nil || c.Event.Status.Live())
+	c, named := &q.Choice, 0
+	for _, dests := range c.Only {
+		named += len(dests)
+	}
+	return cmp.Or(named, q.Page.Size) < pathsAtOnce && !q.Details && c.unsifted() && c.At == 0 && c.Zones == nil && c.ExposedBy == nil && (c.Event == nil || c.Event.Status.Live())
 }
 
 func (a *answer) parsePaths(req *api.ListPathsRequest) (pathsQuestion, error) {
@@ -89,11 +92,15 @@ func (a *answer) pageOfPaths(req *api.ListPathsRequest) (_ *api.ListPathsRespons
 		return nil, err
 	}
 	q.Choice.Edition = a.editionFor(shards)
+	scout.findNamed()
 	next, err := a.turnPage(req, shards, func(page pageQuestion) (int, string, error) {
 		part, err := scout.ask(page)
 		wire.AppendPage(res, part)
 		return len(part.GetPaths()), part.GetNextPageToken(), err
 	})
+	if err == nil { // the last page of some named paths may have asked no shard
+		err = a.confirmAside()
+	}
 	if err == nil && req.GetPageToken() == "" {
 		res.Watched, err = a.watchedUpTo(q.Choice)
 	}

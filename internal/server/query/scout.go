@@ -32,6 +32,8 @@ type scout struct {
 	q      pathsQuestion
 	// ahead holds what shards have said before their turn.
 	ahead map[int]*api.ListPathsResponse
+	// named holds the shards of the paths that the request names, if it does. No other is asked.
+	named map[int]bool
 	// exact is the question that one of them has answered in full.
 	exact pageQuestion
 	// whole counts the shards that have given all of their paths, and found those paths.
@@ -45,19 +47,27 @@ type scout struct {
 // newScout starts on the confirmations that a first page will need.
 func (a *answer) newScout(req *api.ListPathsRequest, shards []int) *scout {
 	s := &scout{answer: a, shards: shards}
-	if req.GetPageToken() != "" || len(shards) == 1 {
+	if req.GetPageToken() != "" || len(shards) == 1 || len(req.GetOnly()) > 0 {
 		return s
 	}
-	if len(req.GetOnly()) == 0 {
-		asked, _ := proto.MarshalOptions{Deterministic: true}.Marshal(req) // at worst the extent is another page's
-		s.key = maphash.Bytes(extentSeed, asked)
-	}
+	asked, _ := proto.MarshalOptions{Deterministic: true}.Marshal(req) // at worst the extent is another page's
+	s.key = maphash.Bytes(extentSeed, asked)
 	if likely, known := a.extents.Get(s.key); known && likely.shards <= len(shards) {
 		s.likely = likely
 	} else if len(shards) <= fewShards { // one shard seldom fills a page, and their confirmations share packets
 		a.warm(shards)
 	}
 	return s
+}
+
+// findNamed must follow once the question is set.
+func (s *scout) findNamed() {
+	if len(s.q.Choice.Only) > 0 && len(s.shards) > 1 {
+		s.named = map[int]bool{}
+		for vp := range s.q.Choice.Only {
+			s.named[s.shardOf(vp)] = true
+		}
+	}
 }
 
 // remember is for a page that has been made.
@@ -72,6 +82,9 @@ func (s *scout) looksAhead() bool { return s.q.Choice.At == 0 && s.q.Choice.Zone
 
 func (s *scout) ask(page pageQuestion) (part *api.ListPathsResponse, err error) {
 	index := page.From.Shard
+	if s.named != nil && !s.named[index] {
+		return &api.ListPathsResponse{}, s.unlocated
+	}
 	if _, asked := s.ahead[index]; !asked {
 		if err := s.lookAhead(page); err != nil {
 			return nil, err
@@ -99,15 +112,19 @@ func (s *scout) question(page pageQuestion) *pathsQuestion {
 	return &q
 }
 
-// lookAhead asks the shards that the page needed last time, and otherwise twice as many as it seems to need.
+// lookAhead asks the shards that are named, or that the page needed last time, and otherwise twice as many as it seems to need.
 func (s *scout) lookAhead(page pageQuestion) error {
 	next := s.shards[slices.Index(s.shards, page.From.Shard):]
+	if s.named != nil {
+		next = slices.DeleteFunc(slices.Clone(next), func(index int) bool { return !s.named[index] })
+	}
 	switch s.exact = (pageQuestion{}); {
 	case !s.looksAhead():
 		if s.whole > 0 {
 			s.warm(next)
 		}
 		return nil
+	case s.named != nil:
 	case s.whole == 0:
 		if next = next[:s.likely.shards]; len(next) > 1 {
 			s.exact = pageQuestion{position{Shard: next[len(next)-1]}, s.likely.room}
