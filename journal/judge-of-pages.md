@@ -46,4 +46,4 @@ The release had only the three changes that virtual time needs. The other build 
 | Wrong dark minutes | 51 | 16 |
 
 Fourteen of the 17 stories with a double page have a restore. Alerts that outlive one are [now sent again](bugs/restore-mutes-outage.md), and the judge was not changed to excuse that.
-Of the missed pages, seed 1221 is [a known issue](bugs/small-alert-takes-outage.md). In 1155 a reroute that outlasted its window came as an update of an outage's alert. 1113 has dead hosts inside an event of two causes, and was not traced.
+Of the missed pages, seed 1221 has since [been mended](bugs/small-alert-takes-outage.md). In 1155 a reroute that outlasted its window came as an update of an outage's alert. 1113 has dead hosts inside an event of two causes, and was not traced.

@@ -68,5 +68,5 @@ An alert's **claim** names links by their far ends, and routers by the inventory
 
 - One more read of 64 paths for each event that has a path cut off: each 3 s while it is young, and then each 10 s. Descriptions and reports read them once for each such round. It was not measured at full size.
 - A route that is refused just before a link in a window pages, if other paths get round that link. A static route over it would do that.
-- Outages with no event that are found together at different routers page apart. They used to share a page.
-- A round keeps the minutes of outages elsewhere if those are most of its traced paths, since nothing else knows of the paths that it infers.
+- Outages with no event that are found together at different routers page apart, unless they [vanish toward one router](bugs/small-fault-pages-by-link.md). They used to share a page.
+- It made two bugs, since mended: [a window excused a gateway](bugs/window-excuses-gateway.md), and [a round kept a large outage elsewhere](bugs/reroute-keeps-large-outage.md).

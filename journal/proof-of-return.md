@@ -25,7 +25,7 @@ An outage's alert goes by the paths that are cut off, and shares only the jury t
 | A hidden link is drained | Store the steps that cross it | Up to 1 MiB, in a state that is written whole |
 | | Compare only the number of paths that cross it | Each removed destination would look like a path that is away |
 | | **That number, if a checksum of its links has changed** | A new metric that moves no path says nothing |
-| A few paths take a detour, and make no event | Compare all that crossed the hop at the start with those that do now | Not done. Everyday changes take some paths off a busy router in any two hours, so every window would alarm |
+| A few paths take a detour, and make no event | Compare all that crossed the hop at the start with those that do now | Put off, since everyday changes take some paths off a busy router in any two hours. [It was built later](bugs/few-detours-called-back.md) |
 
 None of the options that were left out was built. Their figures are by counting.
 

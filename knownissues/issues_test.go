@@ -44,7 +44,6 @@ var issues = map[string]show{
 	"foreign-target-in-total":     goTest("internal/server/query", "TestAnEventsTotalLeavesOutAForeignRoutesTarget"),
 	"split-leaves-changes":        goTest("internal/plan", "TestAfterASplitAChangeNamesTheEventThatHasItsPath"),
 	"lost-lane-no-event":          goTest("internal/igp", "TestAHiddenLinkThatLosesOneIPVersionIsAnEvent"),
-	"few-detours-called-back":     goTest("internal/alert/maintenance", "TestAWindowCountsTheFewPathsThatItLeavesOnADetour"),
 	"failure-after-repair-missed": goTest("internal/plan", "TestAFailureSoonAfterARepairHasItsPaths"),
 
 	"moved-twice-missed":         goTest("internal/plan", "TestALaterEventFindsThePathsThatAnEarlierOneOnlyInfers"),
@@ -56,16 +55,10 @@ var issues = map[string]show{
 	"partial-repair-new-event":   goTest("internal/plan", "TestThePathsThatAPartialRepairLeavesAwayAreNoNewEvent"),
 	"new-leader-gives-no-orders": goTest("internal/plan", "TestANewLeadersFirstDecisionDoesNotWaitForALargeAtlas"),
 	"rehashed-flows-missed":      goTest("internal/plan", "TestRehashedFlowsAreAlwaysFound"),
-	"window-excuses-gateway":     goTest("internal/alert/oncall", "TestAWindowOnACustomersPortExcusesNoBlackHoleAtOneSitesGateway"),
-	"small-fault-pages-by-link":  goTest("internal/alert/oncall", "TestARouterThatDropsAFewPathsFromTwoLinksPagesOnce"),
-	"reroute-keeps-large-outage": goTest("internal/alert/oncall", "TestARerouteIsSparedAnOutageElsewhereOfMostOfItsPaths"),
 	"small-failure-unseen":       goTest("internal/plan", "TestASmallFailureOnALargeOpenEventsPathsIsShown"),
 	"long-link-stays-slow":       goTest("internal/quality", "TestALongLinkEndsByItsRepairThoughItsWaysAreNew"),
 	"aggregate-called-foreign":   goTest("internal/alert/oncall", "TestACustomersAggregateIsNotForeign"),
-	"foreign-second-router-away": goTest("internal/alert/oncall", "TestAForeignRouteLastsWhileASecondRouterThatHadItIsAway"),
 	"slow-link-blamed-early":     goTest("internal/quality", "TestFewProbesBlameNoHealthyLink"),
-
-	"small-alert-takes-outage": goTest("internal/lab/paging", "TestASmallOutagesAlertTakesNoLaterOutageElsewhere"),
 
 	"hidden-link-lacks-dark-paths": goTest("internal/server", "TestAHiddenLinksEventHasThePathsThatWentDarkBeforeTheIGPNoticed"),
 	"hidden-fault-two-events":      goTest("internal/server", "TestAHiddenFaultThatShowsOnSomePathsIsOneEvent"),

@@ -62,6 +62,8 @@ type ForeignRoute struct {
 	Rules []string `cbor:"9,keyasint,omitempty"`
 	// Untold says that no notice has yet listed a route of its stranger to its victim.
 	Untold bool `cbor:"10,keyasint,omitempty"`
+	// Others are the further feeds that have it, or had it and have not said since. Release 0.5.0 drops them.
+	Others []OtherFeed `cbor:"11,keyasint,omitempty"`
 }
 
 func (r *ForeignRoute) victim() string { return customerName(r.Stray.Customer) }
@@ -202,7 +204,7 @@ func (s *State) followForeign(cfg Config, survey *Survey, a *Alert, charges []ch
 		if r.Rules == nil { // release 0.5.0 kept it
 			r.Rules = slices.Clone(a.Rules)
 		}
-		if r.isOver(cfg, survey) {
+		if r.isOver(cfg, survey, max(mostOtherFeeds/len(f.Routes), leastOtherFeeds)) {
 			over, f.GivenUp = append(over, r), f.GivenUp || r.stands()
 		} else {
 			left = append(left, r)
@@ -249,16 +251,17 @@ func (s *State) followForeign(cfg Config, survey *Survey, a *Alert, charges []ch
 	a.notePostings(cfg, now)
 }
 
-// isOver keeps up with a route. Only a feed that had it, and is whole, can show that it has gone.
-func (r *ForeignRoute) isOver(cfg Config, survey *Survey) bool {
+// isOver keeps up with a route. Only the feeds that had it, and are whole, can show that it has gone. It keeps so many others.
+func (r *ForeignRoute) isOver(cfg Config, survey *Survey, others int) bool {
 	now := survey.At
 	if i, seen := slices.BinarySearchFunc(survey.Strays, r.Stray, foreign.Stray.Compare); seen {
-		if !r.seen() || r.Stray.From != survey.Strays[i].From {
+		if r.noteOthers(survey, survey.Strays[i], others); !r.seen() || r.Stray.From != survey.Strays[i].From {
 			r.Since = now
 		}
 		r.Stray.Route, r.Gone, r.Unseen, r.PeerDown = survey.Strays[i].Route, 0, 0, 0
 		return false
 	}
+	r.passToOther(survey)
 	// Each kind of absence is timed by itself, or a router that was long away would be given up as its first peer comes back.
 	switch survey.Lacking(r.Stray.From, now.Sub(r.Since)) {
 	case asn.Withdrawn:

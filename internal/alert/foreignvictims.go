@@ -145,6 +145,7 @@ func (s *State) keepForeign(survey *Survey, f *Foreign, charges []charge) {
 		} else if r == nil {
 			stray.Customer = *h.victim
 			r = &ForeignRoute{Stray: stray, Since: survey.At, Untold: !known[wrong{hijack{stranger: stray.Stranger()}, h.name}]}
+			r.noteOthers(survey, stray, leastOtherFeeds)
 			if twin := detailed[hijackOf(stray)]; twin != nil {
 				r.Upstreams, r.Target, r.Drawn = twin.Upstreams, twin.Target, twin.Drawn
 			} else if survey.Detail(r, slices.Collect(maps.Keys(targets))); r.Target.Answers() {

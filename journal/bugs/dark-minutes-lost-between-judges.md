@@ -12,4 +12,4 @@ So a spell is judged by the route that its path had before the round, at the cos
 
 **Test.** `TestEachDarkMinuteCountsOnceWhateverShareOfARerouteIsCutOff`.
 
-**Not done.** A report still places a round by its paths alone. With the cause, this round would keep every outage, as in the known issue `reroute-keeps-large-outage`.
+**Since then** a round [is always spared](reroute-keeps-large-outage.md), and there is no decision left to share.

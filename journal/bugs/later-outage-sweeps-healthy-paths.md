@@ -10,4 +10,4 @@
 
 **Test.** `TestHarmHasACourseInTime`, where another event lacks the rest.
 
-**Left.** An outage that makes no event of its own, as in story 20, is the known issue `reroute-keeps-large-outage`.
+**Left.** An outage that makes no event of its own, as in story 20, was [mended later](reroute-keeps-large-outage.md).

@@ -12,54 +12,38 @@ import (
 // Elsewhere reports whether a path's traces of some times stop at another fault than a round's.
 type Elsewhere func(dest route.Addr, usual, cut route.Route, first, last route.Time) bool
 
-// Spare takes such outages from a round, and goes before Follow.
-// If most of its traced paths have come to have one it keeps those, since only it can tell of the paths that it infers.
-func (r Round) Spare(s Sample, elsewhere Elsewhere) {
+// Spare takes such outages from a round, and goes before Follow. It returns the one that most of its traced paths have come to have, or nil.
+func (r Round) Spare(s Sample, elsewhere Elsewhere) *Rider {
 	trails := map[Name]route.Trail{}
 	for _, t := range r.Trails {
 		trails[Name{t.VP, t.Dest}] = t
 	}
-	since := map[*move]func(route.Route) bool{}
-	spared, traced := map[Name]bool{}, map[Name]bool{}
-	var apart []*move
+	traced := map[Name]bool{}
+	var apart []route.Trail
 	for _, some := range []Sample{s, r.Others} {
 		for i := range some {
-			m, name := some[i], Name{some[i].vp, some[i].dest}
+			name := Name{some[i].vp, some[i].dest}
 			t := trails[name]
-			m.inherit(t)
+			some[i].inherit(t)
+			m := some[i]
 			test := func(cut route.Route) bool {
 				times := timesOf(t, cut, max(m.new.At, r.Began))
 				return route.ReachOf(m.usual, cut) == route.Short && elsewhere(m.dest, m.usual, cut, slices.Min(times), slices.Max(times))
 			}
-			if t.Last.Stop.Broken() && test(t.Last) {
-				some[i].spared = test
-			} else if since[&some[i]] = test; len(t.Stays) > 0 && !m.added {
-				if traced[name] = true; slices.ContainsFunc(t.Stays, func(s route.Stay) bool { return test(s.Route) }) {
-					spared[name], apart = true, append(apart, &some[i])
-				}
+			some[i].spared, some[i].darkBefore = test, t.Last.Stop.Broken() && test(t.Last)
+			if some[i].darkBefore || len(t.Stays) == 0 || m.added || traced[name] {
+				continue
+			}
+			traced[name] = true
+			if t.Stays = slices.DeleteFunc(slices.Clone(t.Stays), func(s route.Stay) bool { return !test(s.Route) }); len(t.Stays) > 0 {
+				t.Usual, apart = m.usual, append(apart, t)
 			}
 		}
 	}
-	if 2*len(spared) < len(traced) {
-		for m, test := range since {
-			m.spared, m.sparedSince = test, true
-		}
-	} else if hop := lastShared(apart); hop.Answers() {
-		for _, m := range apart { // they speak only for the paths that go where they all do
-			m.lostHop = hop
-		}
+	if len(apart) == 0 || 2*len(apart) < len(traced) {
+		return nil
 	}
-}
-
-// lastShared returns the last router on the usual routes of all of some paths, or silence.
-func lastShared(all []*move) route.Addr {
-	for i := 0; len(all) > 0 && i < len(all[0].usual.Hops); i++ {
-		hop := all[0].usual.At(len(all[0].usual.Hops) - i)
-		if hop.Answers() && hop != all[0].dest && !slices.ContainsFunc(all, func(m *move) bool { return !m.usual.Crosses(hop) }) {
-			return hop
-		}
-	}
-	return route.Silent
+	return riderOf(r, s, apart)
 }
 
 // timesOf returns when a trail last had a route, or else some time. One from before the round is none of its passing harm.
@@ -73,11 +57,6 @@ func timesOf(t route.Trail, r route.Route, otherwise route.Time) []route.Time {
 		}
 	}
 	return []route.Time{otherwise}
-}
-
-// SparedLaterOutages reports whether Spare took from the round those that began during it, too.
-func (s Sample) SparedLaterOutages() bool {
-	return slices.ContainsFunc(s, func(m move) bool { return m.sparedSince })
 }
 
 func (m move) spares(r route.Route) bool { return m.spared != nil && m.spared(r) }

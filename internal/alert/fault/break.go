@@ -25,6 +25,8 @@ type Break struct {
 	partial bool
 	// through is when the path last got through, if that is known.
 	through route.Time
+	// passed is a route by which another path gets to the same destination.
+	passed route.Route
 }
 
 // BreakOf places a path's trace.
@@ -63,6 +65,14 @@ func (b Break) by(r routers) Break {
 	return b
 }
 
+// Despite returns the break as it is if another path to its destination takes some route. The links that this crosses are not at fault.
+func (b Break) Despite(other route.Route) Break {
+	if route.ReachOf(b.usual, other) != route.Short && !other.Stop.Broken() {
+		b.passed = other
+	}
+	return b
+}
+
 // Ahead returns the usual route's routers that the trace does not get to.
 func (b Break) Ahead() []route.Addr {
 	lost := b.usual.Hops[b.kept:]
@@ -70,6 +80,30 @@ func (b Break) Ahead() []route.Addr {
 		lost = lost[:len(lost)-1]
 	}
 	return slices.DeleteFunc(slices.Clone(lost), func(hop route.Addr) bool { return !hop.Answers() })
+}
+
+// next returns the first two of those. One router has many ports, but what comes after it has one for it.
+func (b Break) next() []route.Addr {
+	ahead := b.Ahead()
+	return ahead[:min(len(ahead), 2)]
+}
+
+// Toward names the router that silently takes its packets, by whichever link they come. It is "" if that is not known.
+func (b Break) Toward() string {
+	next := b.next()
+	if len(next) == 0 || b.astray || b.short.Stop != route.Dark || b.Unrouted() {
+		return ""
+	} else if its := (routers{Inventory: b.t.Inventory.Inventory}).of(next[0]); its.name != "" {
+		return its.name
+	} else if len(next) == 2 && !next[1].Local() {
+		return "before " + next[1].String()
+	}
+	return ""
+}
+
+// NextRouter is the cause if paths stop on several links into one router.
+func (b Break) NextRouter() *api.Cause {
+	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_ROUTER, Ends: []*api.Suspect{b.end(b.next()[0], true)}}
 }
 
 // Astray reports whether it ends off the usual route, so that it is not known which link comes next.
@@ -126,7 +160,9 @@ func (b Break) eachAhead(visit func(link *api.Cause, owner route.ASN)) {
 	for i, hop := range ahead[:len(ahead)-1] {
 		link := b.link(from, hop)
 		link.HopAfter, from = ahead[i+1].String(), hop
-		visit(link, b.t.OwnerOf(hop, ahead[i+1]).AS)
+		if !b.passed.Crosses(hop) || !b.passed.Crosses(ahead[i+1]) && hop.Local() {
+			visit(link, b.t.OwnerOf(hop, ahead[i+1]).AS)
+		}
 	}
 }
 
@@ -145,28 +181,53 @@ func (b Break) placesOf(c *api.Cause) []alert.Place {
 
 // Entry returns the way into the destination's own network, if its route is lost. Routers find a way round work anywhere else.
 func (b Break) Entry() (places []alert.Place) {
-	origin, first := b.t.Origins.Of(b.dest), b.short.Stop == route.Unreachable && !b.astray
-	if !b.Unrouted() || origin == 0 {
+	origin, near := b.t.Origins.Of(b.dest), 0
+	switch {
+	case !b.Unrouted() || origin == 0:
 		return nil
+	case b.short.Stop == route.Unreachable && b.astray: // the router that refuses may be the next usual one, by another port
+		near = 2
+	case b.short.Stop == route.Unreachable:
+		near = 1
 	}
 	b.eachAhead(func(link *api.Cause, owner route.ASN) {
 		// That network's first router may answer from an address of the one that refuses.
 		after, _ := route.ParseAddr(link.GetHopAfter())
-		if owner == origin || first && b.t.Origins.Of(after) == origin {
+		if owner == origin || near > 0 && b.t.Origins.Of(after) == origin {
 			// An address that the inventory lacks may be in a window for the link into its router.
 			unlisted := func(p alert.Place) bool { return p.RouterOnly && !b.t.Inventory.Listed(p.Addr) }
 			places = append(places, slices.DeleteFunc(b.t.PlacesOf(link), unlisted)...)
 		}
-		first = false
+		near--
 	})
 	return places
 }
 
+// Spot returns the places at which the packets stop.
+func (b Break) Spot() []alert.Place { return b.placesOf(b.Cause()) }
+
+// LastLink returns the link on which they vanish, if that is the very next and leads into the destination's own network.
+func (b Break) LastLink() (places []alert.Place) {
+	ahead := append(b.Ahead(), b.dest)
+	if origin := b.t.Origins.Of(b.dest); b.short.Stop != route.Dark || b.astray || len(ahead) == 1 || b.usual.At(b.kept+1) != ahead[0] || origin == 0 || b.t.Origins.Of(ahead[1]) != origin {
+		return nil
+	}
+	return slices.DeleteFunc(b.t.PlacesOf(b.Cause()), func(p alert.Place) bool { return p.RouterOnly })
+}
+
+// destination returns that place, unless another path shows that it is there.
+func (b Break) destination() []alert.Place {
+	if ahead := b.Ahead(); b.passed.Stop == route.Reached || len(ahead) > 0 && b.passed.Crosses(ahead[len(ahead)-1]) {
+		return nil
+	}
+	return []alert.Place{{Addr: b.dest, AS: uint32(b.t.Origins.Of(b.dest))}}
+}
+
 // Places returns those at which work explains it with no other evidence.
 func (b Break) Places() []alert.Place {
-	places := append(b.placesOf(b.Cause()), b.Entry()...)
+	places := append(b.Spot(), b.Entry()...)
 	if b.Unrouted() || len(b.Ahead()) == 0 && !b.Barred() {
-		places = append(places, alert.Place{Addr: b.dest, AS: uint32(b.t.Origins.Of(b.dest))})
+		places = append(places, b.destination()...)
 	}
 	return places
 }
@@ -175,7 +236,7 @@ func (b Break) Places() []alert.Place {
 func (b Break) Reach() []alert.Place {
 	places := b.Places()
 	if !b.Barred() {
-		places = append(places, b.t.RouterAt(b.usual.At(b.kept)), alert.Place{Addr: b.dest, AS: uint32(b.t.Origins.Of(b.dest))})
+		places = append(append(places, b.t.RouterAt(b.usual.At(b.kept))), b.destination()...)
 		b.eachAhead(func(link *api.Cause, _ route.ASN) { places = append(places, b.placesOf(link)...) })
 	}
 	return places

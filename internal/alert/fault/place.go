@@ -17,8 +17,8 @@ import (
 const (
 	// SampleSize paths of a round show what it did.
 	SampleSize = 64
-	// converging is how long routers take to agree, and earlySign how long before a round's known start it may have cut a path off.
-	converging, earlySign = 20 * time.Second, 5 * time.Minute
+	// Converging is how long routers take to agree, and earlySign how long before a round's known start it may have cut a path off.
+	Converging, earlySign = 20 * time.Second, 5 * time.Minute
 )
 
 // Verdict says whether a round's fault is what stops a path.
@@ -44,6 +44,8 @@ type Place struct {
 	// rivals are further hops at which it may be, or show in another direction or IP version.
 	rivals []route.Addr
 	ways   ways
+	// cut are the breaks of those of its paths that have no way round.
+	cut []Break
 	// reroute says that a path was traced on a way round its cause, or that most have one, and astray that it explains too few of the others to go by.
 	reroute, astray bool
 }
@@ -80,7 +82,7 @@ func PlaceOf(t inventory.Territory, e *api.Event, paths []*api.Path) *Place {
 			missed++
 		}
 	}
-	p.astray = !p.reroute && 2*missed > len(cut)
+	p.cut, p.astray = cut, !p.reroute && 2*missed > len(cut)
 	return p
 }
 
@@ -144,23 +146,50 @@ func (p *Place) Judge(b Break, from route.Time) (Verdict, route.Time) {
 	}
 	b = p.Refine(b)
 	switch v, since := p.judge(b); {
+	case (v == Perhaps || v == Elsewhere && p.astray) && (from < p.began.Add(-Converging) || p.getsFurther(b)) && p.stopsOthersElsewhere(b):
+		return Elsewhere, 0
 	case v == Elsewhere && p.astray && !b.Barred() && !b.around:
 		return Perhaps, 0
-	case v == Perhaps && p.reroute && from < p.began.Add(-converging): // it was cut off while the others had no reason to move
+	case v == Perhaps && p.reroute && from < p.began.Add(-Converging): // it was cut off while the others had no reason to move
 		return Elsewhere, 0
-	case v == Perhaps && len(p.ends) > 0 && !b.Unrouted() && b.through > p.began.Add(converging): // it got past the fault, and no route is slow to go
+	case v == Perhaps && len(p.ends) > 0 && !b.Unrouted() && b.through > p.began.Add(Converging): // it got past the fault, and no route is slow to go
 		return Elsewhere, 0
-	case v == Beside && from > since.Add(converging):
+	case v == Beside && from > since.Add(Converging):
 		return Elsewhere, since
 	default:
 		return v, since
 	}
 }
 
+// getsFurther reports whether a path passes all its routers, where nearly all of the round's lose some, and are bound for others.
+func (p *Place) getsFurther(b Break) bool {
+	if len(b.Ahead()) > 0 || b.astray || b.through > p.began { // its usual route may by then be the round's detour
+		return false
+	}
+	asFar := 0
+	for _, other := range p.cut {
+		if len(other.Ahead()) == 0 || other.usual.Crosses(b.last()) {
+			asFar++
+		}
+	}
+	return 10*asFar < len(p.cut)
+}
+
+// stopsOthersElsewhere reports whether hardly any of the round's paths stop where a break does, or short of the same router.
+func (p *Place) stopsOthersElsewhere(b Break) bool {
+	at, next, like := p.routers.among([]route.Addr{b.last()}), p.routers.among(b.next()), 0
+	for _, other := range p.cut {
+		if other.last() == b.last() || at(other.last()) || slices.ContainsFunc(other.next(), next) {
+			like++
+		}
+	}
+	return 4*like < len(p.cut)
+}
+
 // Clears reports whether traces of some times surely stop at another fault. Its own paths may be cut off while routers converge.
 func (p *Place) Clears(dest route.Addr, usual, short route.Route, first, last route.Time) bool {
 	v, since := p.Judge(BreakOf(p.t, dest, usual, short), first)
-	return v == Elsewhere && last > since.Add(converging)
+	return v == Elsewhere && last > since.Add(Converging)
 }
 
 func (p *Place) judge(b Break) (Verdict, route.Time) {

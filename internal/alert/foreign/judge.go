@@ -37,6 +37,8 @@ type Stray struct {
 	// Customer is one of its Victims.
 	Customer Customer `cbor:"2,keyasint"`
 	Victims  *Victims `cbor:"-"`
+	// Also are the further feeds that the survey found to have it.
+	Also []asn.Feed `cbor:"-"`
 }
 
 // Stranger returns the AS that should not be on its path.
@@ -119,7 +121,15 @@ func (j *Judge) Strays(routes []asn.Route) (strays []Stray) {
 		}
 		return -1
 	})
-	strays = slices.CompactFunc(strays, func(a, b Stray) bool { return a.Compare(b) == 0 })
+	all := strays
+	strays = nil
+	for _, s := range all {
+		if last := len(strays) - 1; last >= 0 && strays[last].Compare(s) == 0 {
+			strays[last].Also = append(strays[last].Also, s.From)
+		} else {
+			strays = append(strays, s)
+		}
+	}
 	for i, s := range strays {
 		if i > 0 && s.Prefix == strays[i-1].Prefix {
 			strays[i].Victims = strays[i-1].Victims

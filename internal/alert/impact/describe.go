@@ -99,15 +99,25 @@ func (d *Assessor) directory() (dir digest.Directory) {
 
 // Sample reads about sampleSize of an event's reported paths, with their course in time. The event's tally must count those that pass the filter.
 func (d *Assessor) Sample(ctx context.Context, e *api.Event, filter *api.PathFilter) (digest.Sample, []*api.Path, error) {
-	return d.sampleInTime(ctx, e, filter, true)
+	sample, paths, _, err := d.sampleInTime(ctx, e, filter, true)
+	return sample, paths, err
 }
 
-func (d *Assessor) sampleInTime(ctx context.Context, e *api.Event, filter *api.PathFilter, timed bool) (digest.Sample, []*api.Path, error) {
+// SampleWithRider is Sample for rules. It also counts a large outage elsewhere that only the round can tell of, and then returns the round's own sample too.
+func (d *Assessor) SampleWithRider(ctx context.Context, e *api.Event, filter *api.PathFilter) (with, own digest.Sample, _ []*api.Path, _ error) {
+	sample, paths, rider, err := d.sampleInTime(ctx, e, filter, true)
+	if rider == nil {
+		return sample, nil, paths, err
+	}
+	return rider.WithRound(), sample, paths, err
+}
+
+func (d *Assessor) sampleInTime(ctx context.Context, e *api.Event, filter *api.PathFilter, timed bool) (_ digest.Sample, _ []*api.Path, rider *digest.Rider, _ error) {
 	sample, paths, err := d.draw(ctx, e, filter, timed)
 	if err == nil {
-		err = d.follow(ctx, e, filter, sample, paths)
+		rider, err = d.follow(ctx, e, filter, sample, paths)
 	}
-	return sample, paths, err
+	return sample, paths, rider, err
 }
 
 // draw adds to an even sample the paths that were traced as cut off, if it has too few of them to go by.

@@ -257,7 +257,7 @@ func (d *Assessor) assessRounds(ctx context.Context, e *api.Event, filter *api.P
 
 // inRound returns as much of an event as reading one of its rounds takes.
 func inRound(id uint64, r *api.Round) *api.Event {
-	return &api.Event{Id: id, Round: r.GetNumber(), BeganAt: r.GetBeganAt(), ClosedAt: r.GetClosedAt(), Tally: &api.Tally{Reported: r.GetPaths()}}
+	return &api.Event{Id: id, Round: r.GetNumber(), BeganAt: r.GetBeganAt(), ClosedAt: r.GetClosedAt(), Cause: r.GetCause(), Tally: &api.Tally{Reported: r.GetPaths()}}
 }
 
 func (d *Assessor) pastEffect(ctx context.Context, then *api.Event, filter *api.PathFilter) (*api.Effect, error) {

@@ -62,7 +62,7 @@ func stretchOf(p cutoff.Path, now route.Time) digest.Stretch {
 func (d *Assessor) toldBy(ctx context.Context, rounds []pastRound, spells []cutoff.Path, now route.Time) (map[host.Place][]digest.Stretch, error) {
 	told := map[host.Place][]digest.Stretch{}
 	rounds = slices.DeleteFunc(slices.Clone(rounds), func(r pastRound) bool {
-		return !slices.ContainsFunc(r.all.Phases, func(p digest.Phase) bool { return p.Dark > 0 })
+		return !hasDark(r.all) && r.rider == nil
 	})
 	slices.SortStableFunc(rounds, func(a, b pastRound) int { return cmp.Compare(b.GetPaths(), a.GetPaths()) })
 	for i, r := range rounds {
@@ -93,19 +93,16 @@ func (d *Assessor) toldBy(ctx context.Context, rounds []pastRound, spells []cuto
 	return told, nil
 }
 
-// atPlaceOf leaves out the spells that a round has been spared. It goes by the place and the decision that harmOf did,
+// atPlaceOf leaves out the spells that neither a round nor its rider has. It goes by the place that harmOf did,
 // or a spell would count twice or not at all.
 func (d *Assessor) atPlaceOf(ctx context.Context, r pastRound, spells []cutoff.Path) ([]cutoff.Path, error) {
 	place, err := d.faultOf(ctx, inRound(r.event.GetId(), r.Round))
 	if err != nil {
 		return nil, err
 	}
-	maySpare := func(p cutoff.Path) bool { return r.spared || p.From < wire.Time(r.GetBeganAt()) }
 	var asked []*api.Path
 	for _, p := range spells {
-		if maySpare(p) {
-			asked = append(asked, &api.Path{VantagePoint: string(p.VP), Destination: p.Dest.String()})
-		}
+		asked = append(asked, &api.Path{VantagePoint: string(p.VP), Destination: p.Dest.String()})
 	}
 	// A spell's own way may be the round's detour, which does not show the place.
 	before := map[host.Place]route.Route{}
@@ -116,7 +113,8 @@ func (d *Assessor) atPlaceOf(ctx context.Context, r pastRound, spells []cutoff.P
 		if old := before[placeOf(p)]; len(old.Hops) > 0 && !old.Stop.Broken() {
 			p.Way = old
 		}
-		return maySpare(p) && len(p.Way.Hops) > 0 && place.Clears(p.Dest, p.Way, p.Short, p.From, p.Traced)
+		rides := r.rider.has(p.Way) && p.From >= wire.Time(r.GetBeganAt())
+		return !rides && len(p.Way.Hops) > 0 && place.Clears(p.Dest, p.Way, p.Short, p.From, p.Traced)
 	}), err
 }
 

@@ -25,21 +25,21 @@ const (
 )
 
 // follow gives a sample of a round its course in time.
-func (d *Assessor) follow(ctx context.Context, e *api.Event, filter *api.PathFilter, sample digest.Sample, paths []*api.Path) (err error) {
+func (d *Assessor) follow(ctx context.Context, e *api.Event, filter *api.PathFilter, sample digest.Sample, paths []*api.Path) (rider *digest.Rider, err error) {
 	if len(sample) == 0 {
-		return nil
+		return nil, nil
 	}
 	round := digest.Round{Began: wire.Time(e.GetBeganAt()), Closed: wire.Time(e.GetClosedAt())}
 	var recorded []byte
 	now, err := d.Host.ReadCatalog(ctx, func(c *catalog.State) { recorded = c.Setting(progressKey(e.GetId())) })
 	if err != nil {
-		return err
+		return nil, err
 	} else if round.Closed == 0 {
 		round.Now = now
 	}
 	progress, err := decodeCourse(recorded)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	round.Stages = progress.stages(e.GetRound())
 	var others []*api.Path
@@ -49,14 +49,14 @@ func (d *Assessor) follow(ctx context.Context, e *api.Event, filter *api.PathFil
 			round.Others, others, err = d.SampleOf(ctx, res.GetEvent(), nil, othersRead, false)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if round.Trails, err = d.Host.Trails(ctx, slices.Concat(sample, round.Others).Paths(), round.Began, round.Closed); err != nil {
-		return err
+		return nil, err
 	}
 	if round.Holds, err = d.holdsOn(ctx, e, filter, paths, sample.AnyCutOff()); err != nil {
-		return err
+		return nil, err
 	}
 	if sample.AnyCutOff() || slices.ContainsFunc(round.Trails, wasCutOff) {
 		place, err := d.faultOf(ctx, e)
@@ -64,12 +64,12 @@ func (d *Assessor) follow(ctx context.Context, e *api.Event, filter *api.PathFil
 			err = d.addHoldsOnOthers(ctx, e, round, others)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
-		round.Spare(sample, place.Clears)
+		rider = round.Spare(sample, place.Clears)
 	}
 	sample.Follow(round)
-	return nil
+	return rider, nil
 }
 
 // addHoldsOnOthers finds whose outage it is that has cut off paths outside the filter.

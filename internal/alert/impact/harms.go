@@ -16,6 +16,9 @@ func (h roundHarm) bytes() int {
 	for name := range h.labels {
 		n += ofLabel + len(name)
 	}
+	if h.rider != nil {
+		n += h.rider.bytes()
+	}
 	return n
 }
 

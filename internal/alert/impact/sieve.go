@@ -19,7 +19,7 @@ func (d *Assessor) SieveUnreachable(ctx context.Context, of *api.GetEventRequest
 	drawn, drawnPaths, err := d.draw(ctx, e, filter, false)
 	followed := slices.Clone(drawn)
 	if err == nil {
-		err = d.follow(ctx, e, filter, followed, drawnPaths)
+		_, err = d.follow(ctx, e, filter, followed, drawnPaths)
 	}
 	if err != nil || !followed.HasStages() {
 		return nil, err
@@ -30,7 +30,7 @@ func (d *Assessor) SieveUnreachable(ctx context.Context, of *api.GetEventRequest
 		if len(sample) == len(drawn) {
 			sample = followed
 		} else if err == nil {
-			err = d.follow(ctx, e, filter, sample, paths)
+			_, err = d.follow(ctx, e, filter, sample, paths)
 		}
 		if err != nil {
 			return nil, err

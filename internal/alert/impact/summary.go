@@ -45,8 +45,8 @@ type harmKey struct {
 type roundHarm struct {
 	all    digest.Spell
 	labels map[string]digest.Spell
-	// spared says that it leaves out the outages that began elsewhere during it.
-	spared bool
+	// rider is set if another fault has cut most of its paths off.
+	rider *riderHarm
 	// expires is zero once its new routes can no longer change.
 	expires time.Time
 }
@@ -96,6 +96,7 @@ func (d *Assessor) GetSummary(ctx context.Context, req *api.GetSummaryRequest) (
 	if err == nil {
 		rounds, err = d.withSpells(ctx, rounds, req, span, now)
 	}
+	rounds = d.withRiders(rounds)
 	if err != nil {
 		return nil, err
 	}
@@ -228,22 +229,29 @@ func (d *Assessor) harmOf(ctx context.Context, key harmKey, r *api.Round, req *a
 		req = proto.CloneOf(req)
 		req.Filter.Asn = 0
 	}
-	e := inRound(key.event, r)
-	sample, _, err := d.sampleInTime(ctx, e, req.GetFilter(), false)
-	h.spared = sample.SparedLaterOutages()
+	sample, _, rider, err := d.sampleInTime(ctx, inRound(key.event, r), req.GetFilter(), false)
+	var res *api.GetEventResponse
+	if err == nil && req.GetBy() == api.Grouping_GROUPING_LABEL {
+		res, err = d.Host.GetEvent(ctx, &api.GetEventRequest{Id: key.event, Round: key.round, Filter: req.GetFilter(), Top: math.MaxInt32})
+	}
 	spellOf := func(s digest.Sample, n uint32) digest.Spell {
 		return digest.Spell{Paths: n, Phases: s.Phases(n, unwatched), Estimated: !s.Traced(n)}
 	}
-	if h.all = spellOf(sample, key.paths); err == nil && req.GetBy() == api.Grouping_GROUPING_LABEL {
-		var res *api.GetEventResponse
-		res, err = d.Host.GetEvent(ctx, &api.GetEventRequest{Id: key.event, Round: key.round, Filter: req.GetFilter(), Top: math.MaxInt32})
-		h.labels = map[string]digest.Spell{}
-		groups := sample.OfLabels(d.directory())
-		for _, x := range res.GetTopLabels() {
-			if name, _, _ := strings.Cut(x.GetName(), "="); req.GetLabelKey() == "" || wire.LabelName(name) == wire.LabelName(req.GetLabelKey()) {
-				h.labels[x.GetName()] = spellOf(groups[wire.FoldLabel(x.GetName())], x.GetPaths())
+	harm := func(s digest.Sample) roundHarm {
+		h := roundHarm{all: spellOf(s, key.paths)}
+		if res != nil {
+			h.labels = map[string]digest.Spell{}
+			groups := s.OfLabels(d.directory())
+			for _, x := range res.GetTopLabels() {
+				if name, _, _ := strings.Cut(x.GetName(), "="); req.GetLabelKey() == "" || wire.LabelName(name) == wire.LabelName(req.GetLabelKey()) {
+					h.labels[x.GetName()] = spellOf(groups[wire.FoldLabel(x.GetName())], x.GetPaths())
+				}
 			}
 		}
+		return h
+	}
+	if h = harm(sample); rider != nil {
+		h.rider = riderHarmOf(rider, harm(rider.Alone()))
 	}
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		err = host.Refuse(connect.CodeUnavailable, "event %d was merged or aged out meanwhile: ask again", key.event)

@@ -25,6 +25,7 @@ import (
 	"changewatch.dev/changewatch/internal/alert/summons"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/route/border"
 	"changewatch.dev/changewatch/internal/route/cutoff"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
@@ -39,6 +40,8 @@ type lifeOfPath struct {
 	dest            string
 	old, moved, now *api.Route
 	imported        bool
+	// atStart is set if it was not on its old route as the window began.
+	atStart *api.Route
 }
 
 // story is a cluster with one vantage point, one window and at most one event.
@@ -96,9 +99,10 @@ func (s *story) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.Li
 		if req.GetEventId() != 0 {
 			out = &api.Path{VantagePoint: "ams", Destination: p.dest, OldRoute: p.old, NewRoute: p.moved}
 		} else if req.GetAt() != nil {
-			out.Route = p.old
+			out.Route = cmp.Or(p.atStart, p.old)
 		}
 		switch {
+		case req.GetEventId() == 0 && req.GetThrough() != "" && !slices.Contains(out.GetRoute().GetHops(), "192.0.2.3"):
 		case len(only) > 0 && !only[p.dest], req.GetEventId() != 0 && p.moved == nil, req.GetPageToken() != "" && p.dest < from.Dest.String():
 		case len(res.Paths) == int(cmp.Or(req.GetPageSize(), 1000)):
 			res.NextPageToken = wire.PlaceOf(out).Token()
@@ -109,6 +113,9 @@ func (s *story) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.Li
 	}
 	return res, nil
 }
+
+// Among is asked only about a prefix that no path crosses.
+func (s *story) Among(*watched.Own, *border.Region) host.Paths { return &story{} }
 
 func (s *story) CountPaths(ctx context.Context, req *api.ListPathsRequest) (*api.CountPathsResponse, error) {
 	res, err := s.ListPaths(ctx, req)
@@ -238,6 +245,9 @@ func (s *story) play(r *rand.Rand) (o outcome) {
 	}
 	for _, p := range others[:r.IntN(2)*3] { // too few for an event
 		p.now, o.away = s.way(refusedWay), append(o.away, p.dest)
+	}
+	for _, p := range others[3:][:len(s.paths)%3] { // as are these
+		p.now, o.away = s.way(detourWay), append(o.away, p.dest)
 	}
 	for _, p := range others[5:] { // and these never crossed the work
 		p.old, p.now = hosttest.Way(1, otherWay...), s.way(otherWay[:1])

@@ -25,6 +25,7 @@ const (
 	lostShard = "a shard has lost its data"
 	expired   = "the record of an event has expired"
 	inTunnel  = "inside a tunnel, where no trace can show it"
+	everyday  = "some have left a busy place by wholly other routes, as a few do every day"
 	unwatched = "not watched as it ended"
 )
 
@@ -42,6 +43,8 @@ type work struct {
 	// unseen and cut are by vantage point.
 	unseen map[string][]*unseen
 	cut    map[string][]*api.Path
+	// strayed are by vantage point and destination, until an event is found to have them.
+	strayed map[string]map[string]stray
 	// brief leaves out all but a few of each one's unseen paths.
 	brief bool
 	// pruned says that retention has passed its start.
@@ -146,6 +149,9 @@ func (d *Keeper) survey(ctx context.Context, window *alert.Window) (*work, error
 	lostAt, err := d.addCut(ctx, w, now)
 	if err == nil && lostAt > wire.Time(plan.GetStart()) {
 		err = d.addLost(ctx, w)
+	}
+	if err == nil {
+		err = d.addStrayed(ctx, w, now)
 	}
 	if err != nil {
 		return nil, err

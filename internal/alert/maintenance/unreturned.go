@@ -83,7 +83,8 @@ func (d *Keeper) eachUnreturned(ctx context.Context, w *work, from host.Place, v
 	if err != nil {
 		return err
 	}
-	for _, vp := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(events)), maps.Keys(w.cut))))) {
+	names := slices.Concat(slices.Collect(maps.Keys(events)), slices.Collect(maps.Keys(w.cut)), slices.Collect(maps.Keys(w.strayed)))
+	for _, vp := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		if vp < from.VP {
 			continue
 		}
@@ -93,6 +94,14 @@ func (d *Keeper) eachUnreturned(ctx context.Context, w *work, from host.Place, v
 		}
 		for _, p := range w.cut[vp] {
 			paths[p.GetDestination()] = cmp.Or(paths[p.GetDestination()], p)
+		}
+		for dest, s := range w.strayed[vp] {
+			if s.everyday {
+				w.presumed++
+				w.doubt(everyday)
+			} else {
+				paths[dest] = cmp.Or(paths[dest], s.path)
+			}
 		}
 		for _, u := range w.unseen[vp] {
 			if err := d.addUnseen(ctx, u, w.brief, paths); err != nil {
@@ -209,6 +218,7 @@ func (d *Keeper) moved(ctx context.Context, w *work, vp string, events []*api.Ev
 		err := d.EachPath(ctx, req, func(p *api.Path) {
 			if !wider || w.mayHaveMoved(e, p) {
 				its = append(its, p)
+				delete(w.strayed[vp], p.GetDestination())
 			}
 		})
 		if err == nil && (recovery.UndoneAt(e) != 0 || e.GetFromIgp()) {

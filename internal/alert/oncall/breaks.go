@@ -33,7 +33,10 @@ func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
 		if verdict, since = r.placeOf(e).Judge(b, p.From); verdict != fault.Elsewhere && (verdict != fault.Beside || !r.quiet(e)) {
 			break
 		}
-		c.Event, c.Earlier, c.Since, c.Apart, e = c.Earlier, 0, max(c.Since, since), c.Earlier == 0, r.eventOf(c.Earlier)
+		if c.Earlier == 0 {
+			c.ApartFrom = c.Event
+		}
+		c.Event, c.Earlier, c.Since, e = c.Earlier, 0, max(c.Since, since), r.eventOf(c.Earlier)
 	}
 	e = r.events[c.Event]
 	if e.GetClosedAt() != nil && p.From > wire.Time(e.GetClosedAt()) { // only its place can tell whether the event has left it so
@@ -46,6 +49,9 @@ func (r *ruling) cutOf(p cutoff.Path) outage.Cut {
 	} else {
 		c.Quiet = !b.Concerns(r.rule) || r.allowed(c, b.Places, r.now) || c.From < r.from
 		c.Ripe = r.now.Sub(p.From) >= r.cfg.Waits()+eventAwaited
+	}
+	if c.Quiet && c.Closed == 0 && c.From >= r.from && r.refuted(e, c, b) {
+		c.Quiet = !b.Concerns(r.rule)
 	}
 	if c.Ripe && r.confirmed(c) {
 		c.Sure = float64(p.Paths)
@@ -104,7 +110,7 @@ func (r *ruling) named(p cutoff.Path, b fault.Break) outage.Cut {
 		}
 		return hop.String()
 	}
-	c := outage.Cut{Path: p, At: name(p.After), Next: name(p.Beside), Each: p.Weight / float64(p.Paths), Unrouted: b.Unrouted()}
+	c := outage.Cut{Path: p, At: name(p.After), Next: name(p.Beside), Each: p.Weight / float64(p.Paths), Unrouted: b.Unrouted(), Toward: b.Toward()}
 	c.Router = cmp.Or(strings.ToLower(inv.Ports[p.After].Router), c.At, fmt.Sprint("the start at ", p.VP))
 	ahead := b.Ahead()
 	if c.Routes = p.Dest.String(); p.Origin != 0 {
@@ -167,9 +173,9 @@ func (r *ruling) quietIn(e *api.Event, verdict fault.Verdict, c outage.Cut, b fa
 	case b.Barred():
 		return !b.Concerns(r.rule) || r.allowed(c, b.Places, ended)
 	case verdict == fault.Here, len(c.Way.Hops) == 0, e.GetCause() != nil && !r.placeOf(e).Shows(c.Dest):
-		return !concerns || r.excused(e) || r.allowed(c, b.Entry, ended)
+		return !concerns || r.excused(e) || r.allowed(c, b.Entry, ended) || !e.GetCause().GetSure() && r.allowed(c, b.LastLink, ended)
 	default:
-		return !concerns && !b.Concerns(r.rule) || r.excused(e) && r.allowed(c, b.Reach, ended) || r.allowed(c, b.Places, ended)
+		return !concerns && !b.Concerns(r.rule) || r.explained(e, c, b, ended)
 	}
 }
 

@@ -1,6 +1,8 @@
 package oncall
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/host"
+	"changewatch.dev/changewatch/internal/alert/host/hosttest"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/server/wire"
 )
@@ -264,6 +267,117 @@ func TestAWindowOnACustomersPortExcusesItsLostRoutesWithNoEvent(t *testing.T) {
 			way := wayTo(customer, i, 0)
 			p.Destination, p.OldRoute.Hops, p.NewRoute.Hops, p.NewRoute.Stop = way[5], way, way[:1], api.Stop_STOP_UNREACHABLE
 		}
+		s.run(time.Minute)
+		s.expect(want)
+	}
+}
+
+func TestARerouteIsSparedAnOutageElsewhereOfMostOfItsPaths(t *testing.T) {
+	s := newScene(t)
+	s.move("ams", 30, s.way(2, 6, 66, 70, 99), s.way(2, 7, 66, 70, 99))
+	s.event.Cause = causeOf("LINK r2 p6")
+	s.run(time.Minute)
+	for _, p := range s.paths[:20] {
+		dest, _ := route.ParseAddr(p.GetDestination())
+		dark := route.Route{Hops: host.HopsOf(s.way(2, 7, 66)).Hops, Stop: route.Dark}
+		s.trails = append(s.trails, route.Trail{VP: "ams", Dest: dest, Stays: []route.Stay{{Route: dark, Times: []route.Time{s.now}}}})
+	}
+	s.run(time.Minute)
+	d, err := s.watcher.DescribeEvent(t.Context(), &api.DescribeEventRequest{Id: 1})
+	if got := d.GetAll().GetUnreachable(); err != nil || got != 0 {
+		t.Errorf("it has %d unreachable (%v)", got, err)
+	}
+}
+
+func TestARouterThatDropsAFewPathsFromTwoLinksPagesOnce(t *testing.T) {
+	s := newScene(t, cut)
+	ports := []*api.Interface{{Address: "192.0.2.3", Router: "core", Name: "west"}, {Address: "192.0.2.7", Router: "core", Name: "east"}}
+	if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {
+		t.Fatal(err)
+	}
+	s.vanish(5, 2)
+	s.vanish(5, 6)
+	s.run(time.Minute)
+	s.expect("opened")
+}
+
+func TestASmallOutagesAlertTakesNoLaterOutageElsewhere(t *testing.T) {
+	sideBySide(t)
+	for _, cause := range []string{"ROUTER r3", "LINK r3 p8", "ROUTER r50"} { // the last is a wrong guess
+		s := newScene(t, bank)
+		small := s.vanish(3, 20)
+		s.run(time.Minute)
+		dark := s.way(farHome[:2]...)
+		dark.Stop = api.Stop_STOP_DARK
+		s.move("ams", 100, hosttest.Way(s.now.Add(-time.Hour), farHome...), dark)
+		s.paths, s.loose, s.event.Cause = append(s.paths, small...), nil, causeOf(cause)
+		s.run(time.Minute)
+		if n := s.expect("opened opened"); !strings.HasPrefix(n[1].GetSummary(), "Event 1") || s.state().Alerts[0].Event != 0 {
+			t.Error(cause, n[1].GetSummary())
+		}
+	}
+}
+
+func TestASecondLinkIntoARouterPagesIfItFailsLater(t *testing.T) {
+	sideBySide(t)
+	s := newScene(t, cut)
+	ports := []*api.Interface{{Address: "192.0.2.3", Router: "core", Name: "west"}, {Address: "192.0.2.7", Router: "core", Name: "east"}}
+	if _, err := s.watcher.SetInventory(t.Context(), &api.SetInventoryRequest{Interfaces: ports}); err != nil {
+		t.Fatal(err)
+	}
+	s.vanish(5, 2)
+	s.run(2 * time.Minute)
+	s.vanish(5, 6)
+	s.run(time.Minute)
+	s.expect("opened opened")
+}
+
+func TestADeadHostIsNotToldAsTheRouterThatFailsWithIt(t *testing.T) {
+	sideBySide(t)
+	s := newScene(t, alert.Rule{Name: "any", MinUnreachable: 1})
+	host, dark := s.vanish(1, 20)[0], s.way(farHome[:2]...)
+	host.OldRoute.Hops, dark.Stop = slices.Delete(host.GetOldRoute().GetHops(), 2, 3), api.Stop_STOP_DARK
+	s.move("ams", 100, hosttest.Way(s.now.Add(-time.Hour), farHome...), dark)
+	s.paths, s.loose, s.event.Cause = append(s.paths, host), nil, causeOf("ROUTER r3")
+	s.run(time.Minute)
+	s.expect("opened opened")
+}
+
+func TestAWindowOnACustomersPortExcusesItsRefusalsOnADetour(t *testing.T) {
+	sideBySide(t)
+	s := story{}.stage(t)
+	way := func(path, core int) []string { // the customer's first router answers from our address
+		return slices.Replace(wayTo(0, path, core), 3, 4, "198.18.50.2")
+	}
+	if err := s.plan(&api.Window{Hops: way(0, 0)[3:4], AllowUnreachable: true}); err != nil {
+		t.Fatal(err)
+	}
+	for i, p := range s.vanish(3, 2) {
+		p.Destination, p.OldRoute.Hops, p.NewRoute.Stop = way(i, 0)[5], way(i, 0), api.Stop_STOP_UNREACHABLE
+		p.NewRoute.Hops = append(way(i, 0)[:2], way(i, 1)[1:3]...)
+	}
+	s.run(time.Minute)
+	s.expect("")
+}
+
+func TestAWindowOnACustomersPortExcusesItsPathsThoughTheGuessIsTheRouter(t *testing.T) {
+	sideBySide(t)
+	for customer, want := range map[int]string{0: "", 1: "opened"} {
+		s := story{}.stage(t)
+		way := func(customer, path int) []string {
+			return slices.Replace(wayTo(customer, path, 0), 3, 4, fmt.Sprintf("198.18.%d.2", 50+customer))
+		}
+		if err := s.plan(&api.Window{Hops: way(0, 0)[3:4], AllowUnreachable: true}); err != nil {
+			t.Fatal(err)
+		}
+		for i := range pathsEach {
+			hops := way(customer, i)
+			s.move("ams", 1, &api.Route{Hops: hops, Stop: api.Stop_STOP_REACHED, MeasuredAt: wire.Stamp(s.now.Add(-time.Hour))},
+				&api.Route{Hops: hops[:3], Stop: api.Stop_STOP_DARK, MeasuredAt: wire.Stamp(s.now)})
+			s.paths[i].Destination = hops[5]
+		}
+		s.event.Cause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_ROUTER, Ends: []*api.Suspect{{Address: way(0, 0)[2], RouterOnly: true}}}
+		s.event.Suspects = s.event.GetCause().GetEnds()
 		s.run(time.Minute)
 		s.expect(want)
 	}

@@ -36,10 +36,15 @@ func (l *looking) describeCuts(cuts outage.Cuts) *api.Description {
 		AsOf: wire.Stamp(l.now), All: &api.Impact{Paths: n, Unreachable: n, Measured: n}, Sampled: n,
 		VantagePoints: vps.impacts(), Origins: origins.impacts(), Labels: labels.impacts(),
 	}
-	notes := l.Annotator()
+	notes, typical := l.Annotator(), cuts.Typical()
+	b := fault.OfSpell(notes.Territory, typical.Path)
+	cause := b.Cause()
+	if cuts.Converge(typical) && b.Toward() != "" {
+		cause = b.NextRouter()
+	}
 	d.Event = &api.Event{
 		Status: api.EventStatus_EVENT_STATUS_OPEN, FirstSeen: wire.Stamp(began), BeganAt: wire.Stamp(began), OpenedAt: wire.Stamp(l.now),
-		Effect: digest.Effect(0, d.GetAll(), n, labels.shares(), dests.shares()), Cause: fault.OfSpell(notes.Territory, cuts.Typical().Path).Cause(),
+		Effect: digest.Effect(0, d.GetAll(), n, labels.shares(), dests.shares()), Cause: cause,
 		Tally: &api.Tally{Reported: n, VantagePoints: uint32(len(vps))},
 	}
 	notes.Events(d.Event)

@@ -24,6 +24,8 @@ const (
 	surveyEvery = 5 * time.Second
 	// askShardsFor bounds the time that one survey spends on the choice of targets.
 	askShardsFor = 2 * time.Second
+	// mostFollowed prefixes are asked of every router, with up to mostSuspect that no alert has yet.
+	mostFollowed, mostSuspect = 1024, 64
 	// mostTargets bounds the destinations that all alerts add together.
 	mostTargets  = 256
 	upstreamsKey = "bgp/upstreams"
@@ -34,6 +36,8 @@ type sentry struct {
 	*Desk
 	surveyed route.Time
 	since    map[route.ASN]route.Time
+	// suspect are the first few prefixes that had strays in the last survey, which an alert may be about to keep.
+	suspect []netip.Prefix
 	// watch was made from basis.
 	watch     *foreign.Watch
 	basis     basis
@@ -69,7 +73,13 @@ func (s *sentry) survey(ctx context.Context, state *alert.State, now route.Time)
 	if err != nil {
 		return err
 	}
-	found := s.Host.Survey(ctx, judge.Survey(now))
+	question := judge.Survey(now)
+	for _, r := range state.ForeignRoutes() {
+		question.Followed = append(question.Followed, r.Stray.Prefix)
+	}
+	question.Followed = append(question.Followed, s.suspect...)
+	question.Followed = question.Followed[:min(len(question.Followed), mostFollowed)]
+	found := s.Host.Survey(ctx, question)
 	if judge.Learn(found.Routes, state.Accuses, now) {
 		data, _ := codec.Marshal(judge.Learnt) // plain data always encodes
 		if _, err := s.Host.Commit(ctx, &catalog.Entry{Swap: &catalog.Swap{Key: upstreamsKey, Old: stored, New: data}}); err != nil {
@@ -77,7 +87,11 @@ func (s *sentry) survey(ctx context.Context, state *alert.State, now route.Time)
 		}
 	}
 	survey := &alert.Survey{At: now, Findings: found, Strays: judge.Strays(found.Routes), Since: map[route.ASN]route.Time{}, Mixed: s.Host.Mixed()}
+	s.suspect = nil
 	for _, stray := range survey.Strays {
+		if len(s.suspect) < mostSuspect {
+			s.suspect = append(s.suspect, stray.Prefix)
+		}
 		if as := stray.Stranger(); s.since[as] != 0 {
 			survey.Since[as] = s.since[as]
 		} else {

@@ -64,7 +64,7 @@ func (r *ruling) leftByRound(round *api.Event) (left leftover, _ error) {
 	if err != nil {
 		return left, err
 	}
-	sample, paths, err := r.Sample(r.ctx, res.GetEvent(), filter)
+	sample, _, paths, err := r.SampleWithRider(r.ctx, res.GetEvent(), filter)
 	if err != nil {
 		return left, err
 	}

@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/alert/digest"
+	"changewatch.dev/changewatch/internal/alert/fault"
 	"changewatch.dev/changewatch/internal/alert/host"
 	"changewatch.dev/changewatch/internal/alert/outage"
 	"changewatch.dev/changewatch/internal/alert/recovery"
@@ -35,6 +36,8 @@ type toll struct {
 	// now, most and worst count those that are cut off, that may be, and that ever were. each is the mean weight of the last.
 	now, most, worst uint32
 	each             float64
+	// ownWorst is worst without a large outage elsewhere.
+	ownWorst uint32
 	// seen counts the sample's paths that a probe of their own found cut off, and inferred has the others that are taken to be.
 	seen     uint32
 	inferred []drawn
@@ -112,7 +115,9 @@ func (r *ruling) withToll(e *api.Event, cuts outage.Cuts, found uint32) (outage.
 		if cuts[i] = r.cutOf(c.Path); c.Event == id {
 			own = append(own, cuts[i])
 		} else {
-			cuts[i], found, strays = c, found+c.Paths, append(strays, c)
+			if cuts[i], found = c, found+c.Paths; c.From >= wire.Time(e.GetBeganAt()).Add(-fault.Converging) { // it infers nothing from an earlier outage
+				strays = append(strays, c)
+			}
 		}
 	}
 	measured, more := own.Measured(), own.Typical()
@@ -184,7 +189,7 @@ func (l *looking) toll(rule alert.Rule, e *api.Event, told bool) (toll, error) {
 		life = youngEvery
 	}
 	t, err := remember(l, q, life, func() (t toll, err error) {
-		sample, paths, err := l.Sample(l.ctx, e, rule.Filter())
+		sample, own, paths, err := l.SampleWithRider(l.ctx, e, rule.Filter())
 		if err != nil {
 			return t, err
 		}
@@ -221,6 +226,10 @@ func (l *looking) toll(rule alert.Rule, e *api.Event, told bool) (toll, error) {
 		sample.AtWorst()
 		x = measure(sample)
 		t.worst, t.each = x.Unreachable, x.UnreachableWeight/float64(max(x.Unreachable, 1))
+		if t.ownWorst = t.worst; own != nil {
+			own.AtWorst()
+			t.ownWorst = measure(own).Unreachable
+		}
 		if x.Tracked, err = l.tracked(rule); err == nil && l.state.MayCover(e, l.now) && sample.DetourBroke() {
 			t.onDetour = rule.Pierces(measure(sample.Counting(func(o digest.Outage) bool { return o.OnDetour && o.Outlasts(o.From) })))
 		}

@@ -94,6 +94,9 @@ const (
 	eventOfClaim
 	deadHop
 	pathsThroughHop
+	passageOfWork
+	pathsToDestination
+	probingNow
 	callsOfProbers
 	lapsesOfProbers
 )
@@ -120,6 +123,8 @@ type looking struct {
 	followedEvents map[uint64]*api.Event
 	// outageRules are, by event, those under which it has an outage to be told of.
 	outageRules map[uint64][]string
+	// apart counts, by event, its paths that rules on outages have found to break elsewhere.
+	apart map[uint64]uint32
 	// unread are the events that could not be read, with why.
 	unread map[uint64]error
 	// unjudged is why some rules could not be read for.
@@ -168,7 +173,7 @@ func (w *watcher) step(ctx context.Context) error {
 	l := &looking{
 		Desk: w.reading, known: w.asked, asked: map[question]answer{}, ctx: ctx, cfg: w.setup.Load(), state: state,
 		now: now, since: state.SinceWhole(now), look: look, sights: map[uint64]*alert.Sight{}, unread: map[uint64]error{}, outageRules: map[uint64][]string{},
-		places: map[uint64]*fault.Place{},
+		places: map[uint64]*fault.Place{}, apart: map[uint64]uint32{},
 	}
 	if w.asked = l.asked; len(silent) > 0 {
 		l.since = state.Since(now)
@@ -353,6 +358,9 @@ func (l *looking) weigh(rule alert.Rule, e *api.Event) (err error) {
 	part := l.state.PartOf(e, rule.Name, l.look.Outages)
 	if part || l.state.MayCover(e, l.now) {
 		t, err = l.toll(rule, e, false)
+	}
+	if !part && 2*l.apart[e.GetId()] >= t.seen { // rules on outages have those at their own place
+		t.worst, t.onDetour = t.ownWorst, t.onDetour && t.ownWorst > 0
 	}
 	if x.Unreachable, x.UnreachableWeight = t.worst, float64(t.worst)*t.each; part {
 		x = alert.Extent{Tracked: x.Tracked, Paths: x.Paths - min(x.Paths, t.worst), Weight: max(x.Weight-x.UnreachableWeight, 0)}

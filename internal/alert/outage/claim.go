@@ -32,6 +32,8 @@ type Claim struct {
 	// Routes name the networks to which routes were lost and the places blamed, and Unrouted the destinations. Release 0.5.0 drops them.
 	Routes   []string `cbor:"9,keyasint,omitempty"`
 	Unrouted []string `cbor:"10,keyasint,omitempty"`
+	// Toward are the routers that its Links lead to. Release 0.5.0 drops them.
+	Toward []string `cbor:"11,keyasint,omitempty"`
 	// Rest says that it has every cut that no event has, since its rule has as many alerts for those as it may.
 	Rest bool `cbor:"7,keyasint,omitempty"`
 }
@@ -66,7 +68,7 @@ func (cl *Claim) Extend(cuts Cuts, now route.Time) {
 		case c.Untold, now != cl.Told && c.outlastsEvent(): // it may have met the next fault
 		case now == cl.Told || young && (has(cl.Events, c.Event) || cl.atRouter(c)):
 			cl.learn(c)
-		case cl.atRouter(c):
+		case cl.atRouter(c), cl.converges(c):
 			cl.Links = with(cl.Links, c.Link)
 		case has(cl.Events, c.Event):
 			cl.Later = with(cl.Later, c.At)
@@ -76,6 +78,7 @@ func (cl *Claim) Extend(cuts Cuts, now route.Time) {
 
 func (cl *Claim) learn(c Cut) {
 	cl.Hops, cl.Links = with(with(cl.Hops, c.At), c.Router), with(cl.Links, c.Link)
+	cl.Toward = with(cl.Toward, c.Toward)
 	if c.Refused {
 		cl.Refusers = with(cl.Refusers, c.At)
 	}
@@ -89,6 +92,11 @@ func (cl *Claim) learn(c Cut) {
 
 func (cl *Claim) atRouter(c Cut) bool { return has(cl.Hops, c.At) || has(cl.Hops, c.Router) }
 
+// converges reports whether a cut is on another link into one of its routers, and was found about as it paged. A later one is news.
+func (cl *Claim) converges(c Cut) bool {
+	return has(cl.Toward, c.Toward) && c.From.Sub(cl.Told) <= forming
+}
+
 // Meets reports whether the event of a cut that it has is about the same fault. One that began since the page, anywhere else,
 // is another fault on the same paths.
 func (cl *Claim) Meets(c Cut) bool {
@@ -98,7 +106,7 @@ func (cl *Claim) Meets(c Cut) bool {
 // Has reports whether a cut is part of the claim's outage. dead says whether a hop passes no path at all.
 func (cl *Claim) Has(c Cut, dead func(hop string) bool) bool {
 	switch {
-	case has(cl.Events, c.Event), has(cl.Links, c.Link), cl.lacksRoute(c), c.Event == 0 && cl.Rest:
+	case has(cl.Events, c.Event), has(cl.Links, c.Link), cl.lacksRoute(c), c.Event == 0 && cl.converges(c), c.Event == 0 && cl.Rest:
 		return true
 	case has(cl.Events, c.Earlier) && (cl.atRouter(c) || has(cl.Later, c.At) || c.At == "" || len(cl.Hops) == mostNames):
 		return true

@@ -29,13 +29,15 @@ type Cut struct {
 	// Router is At's, by whichever address it answers. Link names the link on which packets stop by its far end,
 	// since paths come to the near one by any of its ports. It is "" if they may only lack a route.
 	Router, Link string
+	// Toward is the router at that link's far end, if it is known.
+	Toward string
 	// Unrouted says that the break may be anywhere ahead, where the Routes to some network were lost. Its event has Blamed one such place.
 	Unrouted       bool
 	Routes, Blamed string
 	// Since is when other paths found a way round the event that reports it. Only a later trace shows that it has a fault of its own.
 	Since route.Time
-	// Apart says that an event reports it, and is known to be at another place.
-	Apart bool
+	// ApartFrom is an event that reports it, if all that do are known to be at other places.
+	ApartFrom uint64
 	// InferredBy is set in place of Event, if that infers paths which break somewhere else.
 	InferredBy uint64
 	// Inferred are the event's paths that are taken to be cut off, or not seen to be back. They can hold an alert.
@@ -136,6 +138,11 @@ func (cs Cuts) Typical() (typical Cut) {
 		}
 	}
 	return typical
+}
+
+// Converge reports whether any comes to the same router as one of them, by another link.
+func (cs Cuts) Converge(with Cut) bool {
+	return with.Toward != "" && slices.ContainsFunc(cs, func(c Cut) bool { return c.Toward == with.Toward && c.Link != with.Link })
 }
 
 func (cs Cuts) those(keep func(Cut) bool) (some Cuts) {
@@ -301,7 +308,7 @@ func (r Rule) addBeside(told []Cuts, claims []*Claim, rest Cuts, now route.Time)
 // or has many hosts that come and go, and a day's would add up.
 func (c Cut) addsUp(now route.Time) bool { return !c.Refused && !c.AtEnd || now.Sub(c.From) < Together }
 
-// groups returns the cuts of each event, last hop, origin and destination. One cut may be in several.
+// groups returns the cuts of each event, last hop, next router, origin and destination. One cut may be in several.
 func (r Rule) groups(cuts Cuts, now route.Time) (groups []Cuts) {
 	type key struct {
 		event      uint64
@@ -327,7 +334,10 @@ func (r Rule) groups(cuts Cuts, now route.Time) (groups []Cuts) {
 			add(key{all: true}, c)
 			continue
 		case c.addsUp(now):
-			add(key{hop: c.Router, apart: c.Apart && c.Unrouted}, c)
+			add(key{hop: c.Router, apart: c.ApartFrom != 0 && c.Unrouted}, c)
+		}
+		if c.Toward != "" && now.Sub(c.From) < Together {
+			add(key{hop: "toward " + c.Toward}, c)
 		}
 		if add(key{event: c.Event}, c); c.Paths > 0 && c.Origin != 0 && !c.AtEnd && now.Sub(c.From) < Together {
 			add(key{origin: c.Origin}, c)

@@ -12,6 +12,8 @@ type Survey struct {
 	Owners *Table `cbor:"1,keyasint,omitempty"`
 	// Usual are the upstreams by which owners may be reached. A neighbour's own route needs none.
 	Usual []Ends `cbor:"2,keyasint,omitempty"`
+	// Followed are the prefixes whose routes are wanted from each session that has them. Release 0.5.0 gives one.
+	Followed []netip.Prefix `cbor:"3,keyasint,omitempty"`
 }
 
 // Feed is one table that a router has from one peer. A Loc-RIB has no Peer.

@@ -86,18 +86,30 @@ func (f *Feeds) Survey(now time.Time, question *asn.Survey) *asn.Findings {
 	slices.SortFunc(views, func(x, y view) int { // so that a route keeps its witness
 		return cmp.Or(a.sources[x.source].began.Compare(a.sources[y.source].began), x.peer.address.Compare(y.peer.address))
 	})
-	taken := map[netip.Addr]int{}
+	type witness struct {
+		session *session
+		number  uint32
+	}
+	taken, followed, given := map[netip.Addr]int{}, map[netip.Prefix]bool{}, map[witness]bool{}
+	for _, prefix := range question.Followed {
+		followed[prefix] = true
+	}
 	for _, v := range views {
 		for numbers := roaring.And(a.tables[v], unusual).Iterator(); numbers.HasNext(); {
-			if taken[v.session.router]++; taken[v.session.router] > mostOfRouter || len(found.Routes) == mostSurveyed {
+			number := numbers.Next()
+			if given[witness{v.session, number}] {
+				continue
+			} else if taken[v.session.router]++; taken[v.session.router] > mostOfRouter || len(found.Routes) == mostSurveyed {
 				whole[a.feed(v.source)] = false
 				break
 			}
-			number := numbers.Next()
 			r := routes[number]
 			r.From, r.Accepted, r.Early = a.feed(v.source), v.accepted, early(v.source)
-			found.Routes = append(found.Routes, r)
-			unusual.Remove(number)
+			if found.Routes = append(found.Routes, r); followed[r.Prefix] {
+				given[witness{v.session, number}] = true
+			} else {
+				unusual.Remove(number)
+			}
 		}
 	}
 	for feed, is := range whole {

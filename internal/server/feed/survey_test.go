@@ -124,6 +124,23 @@ func TestASurveyHasTheUnusualRoutesAndSaysWhichFeedsAreWhole(t *testing.T) {
 	}
 }
 
+func TestAFollowedRouteIsGivenForEachRouter(t *testing.T) {
+	f, now, owners := unplugged(), time.Now(), &asn.Table{}
+	owners.Add(netip.MustParsePrefix("10.0.0.0/8"), 7)
+	for _, router := range []string{"192.0.2.1", "192.0.2.8", "192.0.2.9"} {
+		s := f.newSession(ip(router))
+		s.hear(now, byPath("10.3.0.0/16", 666))
+		s.hear(now, byPath("10.4.0.0/16", 666))
+	}
+	rows := map[string]int{}
+	for _, r := range f.Survey(now.Add(settling), &asn.Survey{Owners: owners, Followed: []netip.Prefix{netip.MustParsePrefix("10.3.0.0/16")}}).Routes {
+		rows[r.Prefix.String()]++
+	}
+	if rows["10.3.0.0/16"] != 3 || rows["10.4.0.0/16"] != 1 {
+		t.Error(rows)
+	}
+}
+
 func TestAnEndlessFeedCostsOnlyItself(t *testing.T) {
 	const most = 2000
 	nth := func(n int) netip.Prefix {
