@@ -47,3 +47,27 @@ The release had only the three changes that virtual time needs. The other build 
 
 Fourteen of the 17 stories with a double page have a restore. Alerts that outlive one are [now sent again](bugs/restore-mutes-outage.md), and the judge was not changed to excuse that.
 Of the missed pages, seed 1221 has since [been mended](bugs/small-alert-takes-outage.md). In 1155 a reroute that outlasted its window came as an update of an outage's alert. 1113 has dead hosts inside an event of two causes, and was not traced.
+
+## After the known issues were mended
+
+Seeds 3000 to 3159, each played once before and once after. Stories 3062, 3076, 3095, 3108 and 3157 led to fixes in between, so the second column is not a fresh count.
+
+| | Before | After |
+|---|---|---|
+| Missed page | 0 | 0 |
+| False all-clear | 0 | 0 |
+| False page | 5 | 0 |
+| Double page | 10 | 7 |
+| Wrong place | 5 | 4 |
+| Wrong dark minutes | 2 | 1 |
+
+Differences so small are within the noise of replays. Six of the seven double pages have a restore. A restored cluster cannot know whether the lost one gave the all-clear, and we found no way to drop the second page without risking a missed one.
+
+Replays show more than one play does. In these the fault came only as an update, both before the fixes and with most of them:
+
+| Story | Plays before, and after | What happens |
+|---|---|---|
+| 49 | 4 and 5 of 12 | A filter joins a reroute's event. That pages at the filter's router by the rule on moved paths, and the customer's rule follows 3 s later |
+| 3019 | 1 and 1 of 8 | Two ports of one router outlast their windows together, and the event guesses at the router |
+
+**What failed.** Taking from an event every path that passes all its routers broke seven older tests, with broken detours and what a repair leaves cut off. It now needs a last router that the event's paths never cross.

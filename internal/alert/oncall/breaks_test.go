@@ -304,12 +304,12 @@ func TestARouterThatDropsAFewPathsFromTwoLinksPagesOnce(t *testing.T) {
 func TestASmallOutagesAlertTakesNoLaterOutageElsewhere(t *testing.T) {
 	sideBySide(t)
 	for _, cause := range []string{"ROUTER r3", "LINK r3 p8", "ROUTER r50"} { // the last is a wrong guess
-		s := newScene(t, bank)
+		s := newScene(t, alert.Rule{Name: "small", VantagePoint: "ams", MinUnreachable: 1}, alert.Rule{Name: "large", VantagePoint: "fra", MinUnreachable: 20})
 		small := s.vanish(3, 20)
 		s.run(time.Minute)
 		dark := s.way(farHome[:2]...)
 		dark.Stop = api.Stop_STOP_DARK
-		s.move("ams", 100, hosttest.Way(s.now.Add(-time.Hour), farHome...), dark)
+		s.move("fra", 100, hosttest.Way(s.now.Add(-time.Hour), farHome...), dark)
 		s.paths, s.loose, s.event.Cause = append(s.paths, small...), nil, causeOf(cause)
 		s.run(time.Minute)
 		if n := s.expect("opened opened"); !strings.HasPrefix(n[1].GetSummary(), "Event 1") || s.state().Alerts[0].Event != 0 {
@@ -377,7 +377,7 @@ func TestAWindowOnACustomersPortExcusesItsPathsThoughTheGuessIsTheRouter(t *test
 			s.paths[i].Destination = hops[5]
 		}
 		s.event.Cause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_ROUTER, Ends: []*api.Suspect{{Address: way(0, 0)[2], RouterOnly: true}}}
-		s.event.Suspects = s.event.GetCause().GetEnds()
+		s.event.BeganAt = wire.Stamp(s.now.Add(-5 * time.Second)) // so that the window does not cover it
 		s.run(time.Minute)
 		s.expect(want)
 	}
