@@ -15,8 +15,9 @@ func (a *Atlas) Aliases(id routeset.HopID) (aliases []route.Addr) {
 	if next == 0 {
 		return nil
 	}
-	for _, set := range a.sets {
-		t := set.Tree()
+	trees := a.trees()
+	routeset.WarmHop(trees, next)
+	for _, t := range trees {
 		for _, n := range t.FindID(next) {
 			if other := t.HopID(t.Parent(n)); other != 0 && other != id && !slices.Contains(aliases, a.table.Hop(other)) {
 				if aliases = append(aliases, a.table.Hop(other)); len(aliases) == mostAliases {

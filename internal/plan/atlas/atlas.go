@@ -65,10 +65,7 @@ func Blank(table *routeset.Table, asOf func(route.Addr) route.ASN) *Atlas {
 // Draw makes an atlas of the sets' trees. It calls pause between small pieces of work, during which the table may grow.
 func Draw(table *routeset.Table, sets []*routeset.Set, asOf func(route.Addr) route.ASN, pause func()) *Atlas {
 	a := &Atlas{table: table, asOf: asOf, sets: sets, hops: make([]hop, table.Hops()), borders: map[Border]int{}}
-	trees := make([]*routeset.Tree, len(sets))
-	for i, set := range sets {
-		trees[i] = set.Tree()
-	}
+	trees := a.trees()
 	for id := 1; id < len(a.hops); id++ {
 		if a.hops[id].as = asOf(table.Hop(routeset.HopID(id))); id%nodesAtOnce == 0 {
 			pause()
@@ -90,6 +87,14 @@ func Draw(table *routeset.Table, sets []*routeset.Set, asOf func(route.Addr) rou
 	}
 	a.classify(trees, pause)
 	return a
+}
+
+func (a *Atlas) trees() []*routeset.Tree {
+	trees := make([]*routeset.Tree, len(a.sets))
+	for i, set := range a.sets {
+		trees[i] = set.Tree()
+	}
+	return trees
 }
 
 // inStep is how many nodes' hops are fetched before any is used, so that the waits for memory overlap.

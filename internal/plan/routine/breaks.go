@@ -31,7 +31,7 @@ func (v *Beat) awaitsSecondTrace(now route.Time, d routeset.Dest) bool {
 	if measured, _ := v.Routes.Times(d); v.Claimed(d) == 0 || now.Sub(measured) < firstRetrial || !slices.ContainsFunc(v.p.books.AccountsAt(v.Vantage), converged) {
 		return false
 	}
-	stop := v.Stored(d).Stop
+	stop := v.Routes.Ending(d).Stop()
 	return (stop == route.Loop || stop == route.Unreachable) && v.Staleness(d, now) != shard.Fresh
 }
 

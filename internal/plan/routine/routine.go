@@ -136,7 +136,7 @@ func (v *Beat) NoteTrace(now route.Time, f *shard.Finding) bool {
 		return false
 	}
 	if v.askAfterRepair(f); f.Verdict != shard.Late {
-		v.chores.noteEnd(now, f.Dest, v.Stored(f.Dest).Stop) // the trace may have been set aside
+		v.chores.noteEnd(now, f.Dest, v.Routes.Ending(f.Dest).Stop()) // the trace may have been set aside
 	}
 	return true
 }

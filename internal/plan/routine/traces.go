@@ -118,7 +118,7 @@ func (v *Beat) askWhole(now route.Time, o *probe.Order, d routeset.Dest) {
 	if o.Kind == probe.Check || v.Claimed(d) == 0 {
 		return
 	}
-	if v.awaitsSecondTrace(now, d) || (o.Kind == probe.Trace || v.Stored(d).Stop.Broken()) && v.Staleness(d, now) == shard.Fresh {
+	if v.awaitsSecondTrace(now, d) || (o.Kind == probe.Trace || v.Routes.Ending(d).Stop().Broken()) && v.Staleness(d, now) == shard.Fresh {
 		o.Kind, o.TTLs = probe.Trace, spend.TTLs{}
 		o.Afresh.Add(1)
 	}

@@ -1,7 +1,6 @@
 package routine
 
 import (
-	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/pace"
@@ -46,7 +45,6 @@ func (v *Beat) WatchOrders(now route.Time, room int, orders []probe.Order) []pro
 		v.dealtFrom = nil
 	}
 	v.warmWatch(room)
-	orders = slices.Grow(orders, max(room, 0)+2)
 	for range min(int(v.turnsOwed), paths) {
 		turn()
 	}

@@ -9,6 +9,7 @@ import (
 	"changewatch.dev/changewatch/internal/plan/pool"
 	"changewatch.dev/changewatch/internal/plan/sieve"
 	"changewatch.dev/changewatch/internal/plan/term"
+	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
 
@@ -23,7 +24,10 @@ type Spender struct {
 	names    names
 	// standIns leads from a stored hop to the one that has lately answered in its place.
 	standIns sieve.Map[route.Addr]
+	// These four are room that each call uses again.
 	scratch  []pace.Hit
+	orders   []probe.Order
+	lanes    []Lane
 	chains   chains
 	excluded exclusions
 	// traces holds when a mismatch at each hop was last sent to be traced.
