@@ -11,7 +11,7 @@ Three of its nine dark traces went to the closed round and five were ruled corre
 - The check that confirms the silence joined the back of the queue.
 
 **Decision.** A silent path that a lately undone black hole had is traced, and its likes are not asked. One such trace for each 200 probes of the budget goes ahead of all other urgent work.
-**That mends the relapse only.** A new hole still waits its turn, which is the known issue `outage-waits-its-turn`.
+**That mends the relapse only.** A new hole waited its turn until [every silence went first](holes-beside-reroutes.md).
 
 ## Each option by itself
 

@@ -36,7 +36,6 @@ var issues = map[string]show{
 	"listed-break-dated-late":     goTest("internal/plan", "TestAListedPathsBreakKeepsItsTimeThroughAnElection"),
 	"rationing-host-goes-dark":    goTest("internal/prober", "TestTheFirstSilenceOfARationingHostIsNoBlackHole"),
 	"pending-when-starved":        goTest("internal/plan", "TestAStarvedNewLeaderRulesOnChangesInTime"),
-	"outage-waits-its-turn":       goTest("internal/plan", "TestANewBlackHoleAmidOtherWorkIsShownSoon"),
 	"stays-checked-late":          goTest("internal/lab/eval", "TestNoPathOfASmallNetworkWaitsForBudgetAfter45Seconds"),
 	"over-hop-cap":                goTest("internal/plan", "TestAnEventsFirstSecondsKeepToTheHopCap"),
 	"rations-make-events":         score("knownissues/rationed.yaml", "false_events", 0, 3, 5, 6, 7),

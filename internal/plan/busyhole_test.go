@@ -50,3 +50,14 @@ func TestABlackHoleThatComesBackAmidOtherWorkOpensItsRoundSoon(t *testing.T) {
 		}
 	}
 }
+
+func TestANewBlackHoleAmidOtherWorkIsShownSoon(t *testing.T) {
+	t.Parallel()
+	s := busyStrands
+	for s.budget = 20; s.plan.Seed < 10; s.plan.Seed++ {
+		w := newWorld(t, s)
+		if w.run(warmUp); !w.holeAmidOtherWork(1, 20) {
+			t.Fatalf("seed %d: the hole has no event after 20 s\n%s", s.plan.Seed, w)
+		}
+	}
+}

@@ -184,6 +184,8 @@ func (p *Planner) observe(now route.Time, f *shard.Finding) {
 	if f.Result.Trace == nil {
 		if v.ReadCheck(now, f); f.Result.Hop.Answers() {
 			p.books.NoteAnswer(v, f.Dest)
+		} else if ordered {
+			p.triage.Unanswered(now, v, f)
 		}
 	} else if chores.NoteTrace(now, f) {
 		if j.Foretold != nil && f.Change != nil && !j.Foretold(f.Change) {

@@ -47,6 +47,13 @@ func (b Barrier) Matches(o Barrier) (router, link bool) {
 	return false, false
 }
 
+// stoppedAfterOneHop reports whether some traces of two places end at the same hop.
+func (p *Place) stoppedAfterOneHop(o *Place) bool {
+	return slices.ContainsFunc(p.barriers, func(b Barrier) bool {
+		return slices.ContainsFunc(o.barriers, func(other Barrier) bool { return b.after == other.after && b.only == other.only })
+	})
+}
+
 // barredAlike reports whether one router's refusals explain two places. Those on different links must have come together:
 // a router's customers fail one by one, and each must page.
 func (p *Place) barredAlike(o *Place) bool {

@@ -239,6 +239,8 @@ func (r Pace) Apart(a, b Part, overlap float64, tracked int) bool {
 	oneAS := slices.ContainsFunc(a.ases(), func(as route.ASN) bool { return as != 0 && slices.Contains(b.ases(), as) })
 	has := func(a, b Part) bool { return a.share(func(p *Place) float64 { return p.share(b.Root) }) > overlap }
 	switch {
+	case a.IsHole() != b.IsHole() && (a.reroutesBeside(b.Cause) || b.reroutesBeside(a.Cause)):
+		return !r.Together(a.Cause, b.Cause) // even in one AS
 	case (oneAS || a.Cause[0].as == 0 || b.Cause[0].as == 0) && !a.decided() && !b.decided():
 		return false
 	case a.IsHole() || b.IsHole():

@@ -39,14 +39,16 @@ func (p *Triage) confirm(now route.Time, c *looseChange, sight func()) {
 }
 
 func (p *Triage) confirmSilence(c *looseChange, ttl int, sight func()) {
-	c.V.Urge(spend.CheckTask(c.Dest, spend.TTLs{uint8(len(c.Old.Hops)), uint8(ttl)}, probe.Triage, func(now route.Time, f *shard.Finding) {
+	t := spend.CheckTask(c.Dest, spend.TTLs{uint8(len(c.Old.Hops)), uint8(ttl)}, probe.Triage, func(now route.Time, f *shard.Finding) {
 		if f != nil && (!f.Result.Hop.Answers() || f.Result.Manner == probe.Refused) {
 			sight()
 		} else {
 			c.Stale = true
 			c.V.TraceSoon(now, spend.Suspect{Dest: c.Dest, TTL: ttl}, route.Silent)
 		}
-	}))
+	})
+	t.Ahead = true
+	c.V.Urge(t)
 }
 
 // confirmSteady asks the first TTL at which both routes answer, and differ, many times.

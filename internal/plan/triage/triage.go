@@ -62,8 +62,9 @@ type tray struct {
 	gaps  gaps
 	// heard is noteHeard's.
 	heard map[routeset.Dest]probe.TTLSet
-	// sifted is the time until which its rate of sifting is spent, and hurried that of the traces which go first.
-	sifted, hurried route.Time
+	// sifted is the time until which its rate of sifting is spent, and silenced and sampled those of the watch's and the events' silences that are traced first.
+	// reasked is that of the latter which are asked again before.
+	sifted, silenced, sampled, reasked route.Time
 	// reviewed is the last turn at which its outages were looked at again.
 	reviewed int64
 }
