@@ -18,7 +18,7 @@ const (
 	// While over crowd readers wait at once, and for crowdedFor after, they are confirmed on a beat. A round costs
 	// far more than a read does, and all groups' rounds of one beat share their packets. A lone reader never waits for it.
 	// A throng is confirmed half as often: its server is busy, and its readers wait longer for cores than for that.
-	crowd, throng = 2, 12
+	crowd, throng = 2, 8
 	crowdedFor    = 100 * time.Millisecond
 	crowdedBeat   = 4 * time.Millisecond
 	// readersKept bounds a group's requests under way.
