@@ -99,7 +99,7 @@ func peek[R any](g *Gate, key string) (R, error) {
 		return last.(decoded).record.(R), nil
 	}
 	record, err := decode[R](g, key, data)
-	if err == nil && data != nil {
+	if err == nil && (data != nil || key == g.tokenKeys+auth.InitialToken) {
 		g.peeked.Store(key, decoded{data, record})
 	}
 	return record, err
