@@ -98,7 +98,7 @@ func (c Config) withDefaults() (Config, error) {
 		c.WallClock = time.Now
 	}
 	if c.Uptime == nil {
-		c.Uptime = clock.Uptime
+		c.Uptime = clock.NewUptime()
 	}
 	if c.Dial == nil {
 		c.Dial = (&net.Dialer{}).DialContext

@@ -172,8 +172,9 @@ func TestOnlyTheClocksOfMembersCount(t *testing.T) {
 }
 
 func BenchmarkUptime(b *testing.B) {
+	uptime := NewUptime()
 	for b.Loop() {
-		Uptime()
+		uptime()
 	}
 }
 

@@ -6,5 +6,5 @@ import "time"
 
 var started = time.Now()
 
-// Uptime reads the monotonic clock, which may stop while the machine is suspended.
-func Uptime() time.Duration { return time.Since(started) }
+// kernelUptime may stop while the machine is suspended.
+func kernelUptime() time.Duration { return time.Since(started) }
