@@ -124,22 +124,51 @@ func (b *Book) model() *edition {
 	if b == nil {
 		return &edition{model: &model{}}
 	}
-	slack := max(bits.Len(uint(b.size))-4, 0)
-	n := b.size >> slack << slack
+	n := b.modelled()
 	if !b.asked.Load() { // a write would take the line from every other reader's cache
 		b.asked.Store(true)
 	}
 	if m := b.built.Load(); m != nil && m.size == n {
 		return m
 	}
+	return b.build(b, n)
+}
+
+// modelled returns how many detours the model is to have.
+func (b *Book) modelled() int {
+	slack := max(bits.Len(uint(b.size))-4, 0)
+	return b.size >> slack << slack
+}
+
+// build gives b a model of the first n detours of a book that has the same, unless it has one of as many or more.
+func (b *Book) build(from *Book, n int) *edition {
 	b.building.Lock()
 	defer b.building.Unlock()
 	m := b.built.Load()
-	if m == nil || m.size != n {
-		m = &edition{model: newModel(b.standing(n), n)}
+	if m == nil || m.size < n {
+		old := m
+		if m = (&edition{model: newModel(from.standing(n), n)}); old != nil {
+			m.memo.succeed(&old.memo)
+		}
 		b.built.Store(m)
 	}
 	return m
+}
+
+// quickBuild is how many detours are modelled in a millisecond or two.
+const quickBuild = 256
+
+// Unbuilt returns nil unless the next prediction would take long. Then it returns what does that work, during which detours may be added.
+func (b *Book) Unbuilt() (build func()) {
+	if b.Len() <= quickBuild {
+		return nil
+	}
+	n := b.modelled()
+	if m := b.built.Load(); m != nil && m.size == n {
+		return nil
+	}
+	still := b.Clone()
+	return func() { b.build(still, n) }
 }
 
 // Shed packs the book tighter, and frees the model unless that has been needed since the last call. A thousand minor events
@@ -149,6 +178,7 @@ func (b *Book) Shed() (repacked bool) {
 		b.built.Store(nil)
 	} else if m := b.built.Load(); m != nil {
 		m.excerpts.clear()
+		m.memo.makeRoom()
 	}
 	return b.seal(fewestSealed)
 }

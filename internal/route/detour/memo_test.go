@@ -95,3 +95,30 @@ func BenchmarkPredict(b *testing.B) {
 		})
 	}
 }
+
+func TestAModelMayBeBuiltWhileItsBookGrows(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 6))
+	var book, plain detour.Book
+	var building sync.WaitGroup
+	defer building.Wait()
+	for step := range 40 {
+		if build := book.Unbuilt(); build != nil {
+			building.Go(build)
+		} else if step == 10 {
+			t.Error("a book that has grown by a tenth has its model")
+		}
+		for range 100 {
+			old, next := fanOut(rng)
+			d, _ := detour.Traced("vp", old, next, nil)
+			book.Add(d)
+			plain.Add(d)
+		}
+		if old, _ := fanOut(rng); step%4 == 3 {
+			got, _ := book.Predict(detour.Path{VP: "vp", Old: old})
+			want, _ := plain.Predict(detour.Path{VP: "vp", Old: old})
+			if building.Wait(); !reflect.DeepEqual(got, want) || book.Unbuilt() != nil {
+				t.Fatalf("step %d: got %v, want %v", step, got, want)
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,9 +13,11 @@ import (
 
 	"changewatch.dev/changewatch/api"
 	"changewatch.dev/changewatch/internal/route"
+	"changewatch.dev/changewatch/internal/route/detour"
 	"changewatch.dev/changewatch/internal/server/query"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
+	"changewatch.dev/changewatch/internal/store/event"
 	"changewatch.dev/changewatch/internal/store/ledger"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
@@ -155,4 +158,41 @@ func TestShardsAreAskedAboutAnEventWhileTheCatalogIsConfirmed(t *testing.T) {
 	w.pass(time.Minute)
 	w.move(w.sight(via(west, 0), via(bypass, 0), e.ID), 0, ledger.InferredChanged, roaring.BitmapOf(2, 4))
 	ask(2, 2, 40*time.Millisecond)
+}
+
+// modelling counts the holds in which a book got its model.
+type modelling struct {
+	query.Still
+	id    event.ID
+	built *atomic.Int64
+}
+
+func (m modelling) Shard(index int, read func(*shard.State) error) error {
+	book := m.States[index].Event(m.id).Detours
+	lacked := book.Unbuilt() != nil
+	err := m.Still.Shard(index, read)
+	if lacked && book.Unbuilt() == nil {
+		m.built.Add(1)
+	}
+	return err
+}
+
+func TestALargeModelIsBuiltWithItsShardFree(t *testing.T) {
+	w := newWorld(t)
+	e := w.westFails()
+	store, vp := modelling{w.still(), e.ID, new(atomic.Int64)}, string(vpName(0))
+	for _, predicted := range []func(*query.Service) *api.Route{
+		func(s *query.Service) *api.Route {
+			return must(s.GetRoute(t.Context(), &api.GetRouteRequest{VantagePoint: vp, Destination: dest(4).String()})).GetPredicted()
+		},
+		func(s *query.Service) *api.Route {
+			req := &api.ListPathsRequest{EventId: uint64(e.ID), Routes: true, PageSize: 3, Filter: &api.PathFilter{VantagePoint: vp}}
+			return must(s.ListPaths(t.Context(), req)).GetPaths()[2].GetNewRoute()
+		},
+	} {
+		way, _ := detour.Traced("", via(west, 0), via(bypass, 0), nil)
+		w.update(0, shard.EventUpdate{ID: e.ID, Round: 1, Detours: slices.Repeat([]detour.Detour{way}, 500)})
+		want(t, "the prediction", hops(predicted(query.New(store))), text(via(bypass, 4)))
+		want(t, "models built in a hold", store.built.Load(), 0)
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
+	"changewatch.dev/changewatch/internal/route/detour"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/codec"
@@ -134,6 +135,30 @@ func (r *read) hold(f func(*shard.State) error) error {
 		return f(r.held)
 	}
 	return r.store.Shard(r.index, f)
+}
+
+// holdToPredict is hold for what may predict routes from some books. A large one that has grown needs tens of milliseconds
+// for its model, in which a shard that was held would save no results and answer nobody.
+func (r *read) holdToPredict(books func(*shard.State) []*detour.Book, f func(*shard.State) error) error {
+	var builds []func()
+	err := r.hold(func(s *shard.State) error {
+		for _, book := range books(s) {
+			if build := book.Unbuilt(); build != nil {
+				builds = append(builds, build)
+			}
+		}
+		if len(builds) > 0 {
+			return nil
+		}
+		return f(s)
+	})
+	if len(builds) == 0 {
+		return err
+	}
+	for _, build := range builds {
+		build()
+	}
+	return r.hold(f)
 }
 
 // step holds the shard still for one part of a long answer.

@@ -12,6 +12,7 @@ import (
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/route/asn"
 	"changewatch.dev/changewatch/internal/route/cutoff"
+	"changewatch.dev/changewatch/internal/route/detour"
 	"changewatch.dev/changewatch/internal/server/wire"
 	"changewatch.dev/changewatch/internal/store/catalog"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -223,11 +224,19 @@ func (l *lister) listAll(batches []batch) error {
 		if l.patient {
 			awaitSpareCore()
 		}
-		if err := l.step(func(s *shard.State) error { return l.list(s, s.VPs()[b.VP], b.Dests) }); err != nil {
+		list := func(s *shard.State) error { return l.list(s, s.VPs()[b.VP], b.Dests) }
+		if err := l.work(func() error { return l.holdToPredict(l.books, list) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *lister) books(s *shard.State) []*detour.Book {
+	if l.Event == nil || !l.q.Routes || s.Event(l.Event.ID) == nil {
+		return nil
+	}
+	return []*detour.Book{s.Event(l.Event.ID).Detours}
 }
 
 func (l *lister) list(s *shard.State, vp *shard.VantagePoint, dests []routeset.Dest) error {

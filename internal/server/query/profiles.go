@@ -13,11 +13,14 @@ import (
 // profiles is what one ranking has read of destinations in the catalog, and has added up. The shards that a server ranks together
 // share it, since they have the same destinations, and reading those and naming their origins would take nine tenths of their time.
 type profiles struct {
-	mu      sync.Mutex
-	numbers route.Numbering
-	all     []profile
-	// lately holds by a shard's own number the one that a destination had at the shard before. Most number them alike.
-	lately []uint32
+	mu sync.Mutex
+	// Most shards number their destinations as the first does. places holds by that number one more than a profile's place in all.
+	first  []route.Addr
+	places []uint32
+	all    []profile
+	// others numbers the destinations of the other shards, and theirs holds those profiles.
+	others route.Numbering
+	theirs []profile
 	// kinds begins with that of the destinations which the filter leaves out.
 	kinds  []kind
 	byName map[kindName]int32
@@ -48,24 +51,33 @@ func (p *profiles) of(each []profile, r *read, f filter, dests []uint32, addrs [
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.kinds == nil {
-		p.kinds, p.byName = make([]kind, 1), map[kindName]int32{}
+		p.kinds, p.byName, p.first = make([]kind, 1), map[kindName]int32{}, addrs
+		p.places = make([]uint32, len(addrs))
 	}
-	p.lately = append(p.lately, make([]uint32, max(int(dests[len(dests)-1])+1-len(p.lately), 0))...)
 	err := r.work(func() error {
 		r.store.Catalog(func(c *catalog.State) {
 			for _, d := range dests {
-				n := p.lately[d]
-				if int(n) >= len(p.all) || p.numbers.Addrs()[n] != addrs[d] {
-					if n = p.numbers.Add(addrs[d]); int(n) == len(p.all) {
-						p.all = append(p.all, p.read(c, f, addrs[d]))
-					}
-				}
-				each, p.lately[d] = append(each, p.all[n]), n
+				each = append(each, p.find(c, f, d, addrs[d]))
 			}
 		})
 		return nil
 	})
 	return each, err
+}
+
+func (p *profiles) find(c *catalog.State, f filter, d uint32, dest route.Addr) profile {
+	if int(d) < len(p.first) && p.first[d] == dest {
+		if p.places[d] == 0 {
+			p.all = append(p.all, p.read(c, f, dest))
+			p.places[d] = uint32(len(p.all))
+		}
+		return p.all[p.places[d]-1]
+	}
+	n := p.others.Add(dest)
+	if int(n) == len(p.theirs) {
+		p.theirs = append(p.theirs, p.read(c, f, dest))
+	}
+	return p.theirs[n]
 }
 
 func (p *profiles) read(c *catalog.State, f filter, dest route.Addr) profile {
