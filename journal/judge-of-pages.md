@@ -63,6 +63,8 @@ Seeds 3000 to 3159, each played once before and once after. Stories 3062, 3076, 
 
 Differences so small are within the noise of replays. Six of the seven double pages have a restore. A restored cluster cannot know whether the lost one gave the all-clear, and we found no way to drop the second page without risking a missed one.
 
+On the fresh seeds 4000 to 4047 neither build missed a page, or gave a false page or all-clear. Both paged twice in the same five stories, 5 of them with a restore. Wrong places went from 1 to 0, and wrong dark minutes from 2 to 1.
+
 Replays show more than one play does. In these the fault came only as an update, both before the fixes and with most of them:
 
 | Story | Plays before, and after | What happens |
