@@ -3,9 +3,11 @@
 package blob
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -47,8 +49,11 @@ func (w *Writer) Addr(a route.Addr) {
 
 // Bitmap appends b in roaring's portable format.
 func (w *Writer) Bitmap(b *roaring.Bitmap) {
-	data, _ := b.ToBytes() // writing to memory cannot fail
-	w.Bytes(data)
+	size := int(b.GetSerializedSizeInBytes())
+	w.Len(size)
+	data := bytes.NewBuffer(slices.Grow(*w, size))
+	_, _ = b.WriteTo(data) // writing to memory cannot fail
+	*w = data.Bytes()
 }
 
 // Reader reads a value. After an error every read returns zero, so one look at Err or End is enough.

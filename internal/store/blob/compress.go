@@ -1,6 +1,10 @@
 package blob
 
-import "github.com/klauspost/compress/zstd"
+import (
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
 
 // maxInflated bounds what one value can grow to.
 const maxInflated = 1 << 30
@@ -11,10 +15,15 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxInflated))
 )
 
+var packings = sync.Pool{New: func() any { return new([]byte) }}
+
 // Compressed appends b compressed and with a checksum. Data of one kind compresses best, so tables go in by column.
 func (w *Writer) Compressed(b []byte) {
+	packed := packings.Get().(*[]byte)
+	defer packings.Put(packed)
+	*packed = compressor.EncodeAll(b, (*packed)[:0])
 	w.Len(len(b))
-	w.Bytes(compressor.EncodeAll(b, nil))
+	w.Bytes(*packed)
 }
 
 // Compressed reads what Writer.Compressed wrote, which must be less than limit bytes.

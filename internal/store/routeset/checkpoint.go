@@ -3,6 +3,7 @@ package routeset
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -124,11 +125,20 @@ func (s *Set) readTree(r *blob.Reader) {
 	}
 }
 
+// stampRoom serves one vantage point of a checkpoint after another.
+type stampRoom struct {
+	stamps            []stamp
+	measured, checked blob.Writer
+}
+
+var stampRooms = sync.Pool{New: func() any { return new(stampRoom) }}
+
 // encode takes ownership of dests.
 func (l *loan) encode(dests *roaring.Bitmap) []byte {
-	stamps := l.read(dests)
+	room := stampRooms.Get().(*stampRoom)
+	stamps := l.read(dests, room.stamps)
 	var w blob.Writer
-	measured, checked := make(blob.Writer, 0, 4*len(stamps)), make(blob.Writer, 0, 3*len(stamps))
+	measured, checked := slices.Grow(room.measured[:0], 4*len(stamps)), slices.Grow(room.checked[:0], 3*len(stamps))
 	var last, newest route.Time
 	for _, st := range stamps {
 		newest = max(newest, st.checked())
@@ -151,6 +161,8 @@ func (l *loan) encode(dests *roaring.Bitmap) []byte {
 	w.Uint(uint64(newest))
 	w.Compressed(measured)
 	w.Compressed(checked)
+	*room = stampRoom{stamps, measured, checked}
+	stampRooms.Put(room)
 	return w
 }
 

@@ -107,8 +107,8 @@ func (l *loan) keep(d Dest) bool {
 	return l.kept != nil
 }
 
-func (l *loan) read(dests *roaring.Bitmap) []stamp {
-	stamps := make([]stamp, 0, dests.GetCardinality())
+func (l *loan) read(dests *roaring.Bitmap, buf []stamp) []stamp {
+	stamps := slices.Grow(buf[:0], int(dests.GetCardinality()))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var page *[pageSize]stamp

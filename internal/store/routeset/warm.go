@@ -2,13 +2,13 @@ package routeset
 
 import (
 	"slices"
-	"sync"
 
 	"changewatch.dev/changewatch/internal/route"
 )
 
 // Reading a route follows a chain of a dozen links through gigabytes, and waits for memory at each.
-// The functions here follow many chains in step, so that the waits overlap.
+// The functions here follow many chains in step, so that the waits overlap. A core looks only so far ahead,
+// so each loop that waits does little else. What they return only keeps the compiler from dropping the reads.
 
 // inStep is more chains than a core can wait for at once, and few enough to stay in its cache.
 const inStep = 32
@@ -20,141 +20,112 @@ type Want struct {
 	TTL  int
 }
 
-// chain is a tree's path on its way from its leaf to the root. Its tree is nil if the path has no route there.
-type chain struct {
-	tree *Tree
-	pos  Pos
-	at   Node
-	// depth is that of at. The hops from there up to TTL ttl are still to be read, into their places after base.
-	depth, ttl, base int32
-}
-
-// batch holds some paths' routes.
-type batch struct {
-	chains [inStep]chain
-	hops   []route.Addr
-	// These are never read. Writing them keeps the compiler from dropping the reads.
-	stamps [inStep]stamp
-	marks  [inStep]uint64
-	last   byte
-	buf    [route.MaxHops + 1]route.Addr
-}
-
-var batches = sync.Pool{New: func() any { return new(batch) }}
-
 // Warm brings into the processor's cache what reading the paths and their times will need.
 func Warm(wants []Want) {
-	b := batches.Get().(*batch)
-	defer b.release()
 	for ; len(wants) > 0; wants = wants[min(len(wants), inStep):] {
-		some := wants[:min(len(wants), inStep)]
-		for i, w := range some {
-			b.stamps[i] = w.Set.stamps.get(w.Dest)
-			if w.TTL == 0 && int(w.Dest) < w.Set.table.Dests() {
-				b.last ^= w.Set.table.Addr(w.Dest)[0]
-			}
-			b.marks[i] = w.Set.saved.restamped.words.get(w.Dest/64) | w.Set.overlay.held.words.get(w.Dest/64)
-		}
-		b.read(some)
-		b.warmOverlaid(some)
-	}
-}
-
-// warmOverlaid follows the paths that read has left, because they are in an overlay.
-func (b *batch) warmOverlaid(wants []Want) {
-	type link struct {
-		set *Set
-		at  uint32
-	}
-	links := make([]link, 0, inStep)
-	for i, w := range wants {
-		if b.chains[i].tree == nil && w.Set.overlay.held.Has(w.Dest) {
-			links = append(links, link{w.Set, w.Set.overlay.index(w.Dest)})
-		}
-	}
-	for i, l := range links {
-		links[i].at = uint32(l.set.overlay.paths[l.at].leaf)
-	}
-	for more := len(links) > 0; more; {
-		more = false
-		for i, l := range links {
-			e := l.set.overlay.nodes[l.at].edge
-			b.last ^= l.set.table.Hop(e.hop)[0]
-			links[i].at, more = uint32(e.parent), more || e.parent != 0
-		}
+		warmSome(wants[:min(len(wants), inStep)])
 	}
 }
 
 // Routes visits the current routes of those paths that have one, until visit returns false. Each is good until the next.
 func Routes(wants []Want, visit func(route.Route) bool) {
-	b := batches.Get().(*batch)
-	defer b.release()
-	for i, w := range wants {
-		if i%inStep == 0 {
-			b.read(wants[i:min(len(wants), i+inStep)])
-		}
-		if r, ok := b.route(i%inStep, w, b.buf[:0]); ok && !visit(r) {
-			return
-		}
-	}
-}
-
-func (b *batch) release() {
-	clear(b.chains[:]) // or they would keep trees alive
-	batches.Put(b)
-}
-
-func (b *batch) read(wants []Want) {
-	chains := b.chains[:len(wants)]
-	for i, w := range wants {
-		p, _ := w.Set.tree.Pos(w.Dest)
-		chains[i] = chain{pos: p, ttl: int32(w.TTL)}
-	}
-	for i, w := range wants {
-		if chains[i].pos+1 != 0 && !w.Set.overlay.held.Has(w.Dest) {
-			chains[i].tree = w.Set.tree
-		}
-	}
-	for i := range chains {
-		if c := &chains[i]; c.tree != nil {
-			c.at = c.tree.Leaf(c.pos)
-		}
-	}
-	var used, longest int32
-	for i := range chains {
-		if c := &chains[i]; c.tree != nil {
-			c.depth, c.base = int32(c.tree.Depth(c.at)), used
-			if used, longest = used+c.depth, max(longest, c.depth-c.ttl+1); c.ttl > c.depth {
-				b.last ^= c.tree.table.Addr(wants[i].Dest)[0]
+	buf := make([]route.Addr, 0, route.MaxHops+1)
+	for some := range slices.Chunk(wants, inStep) {
+		warmSome(some)
+		for _, w := range some {
+			if r, ok := w.Set.Route(w.Dest, buf); ok && !visit(r) {
+				return
 			}
 		}
 	}
-	b.hops = slices.Grow(b.hops[:0], int(used))[:used]
-	for range longest {
-		b.climb(chains)
-	}
 }
 
-// climb takes each chain one hop up.
-func (b *batch) climb(chains []chain) {
-	for i := range chains {
-		c := &chains[i]
-		if c.depth == 0 || c.depth < c.ttl {
-			continue
-		}
-		if c.ttl == 0 || c.depth == c.ttl {
-			b.hops[c.base+c.depth-1] = c.tree.Hop(c.at)
-		}
-		c.at, c.depth = c.tree.Parent(c.at), c.depth-1
-	}
+// chain is a path on its way from its leaf to the root.
+type chain struct {
+	Want
+	at Node
+	// left is how many more steps it takes in a tree.
+	left int
 }
 
-// route builds in buf the route of a path that has been read.
-func (b *batch) route(i int, w Want, buf []route.Addr) (route.Route, bool) {
-	c := &b.chains[i]
-	if c.tree == nil || w.TTL != 0 {
-		return w.Set.Route(w.Dest, buf)
+//go:noinline
+func warmSome(wants []Want) (sum uint64) {
+	var places [inStep]Pos
+	for i, w := range wants {
+		places[i], _ = w.Set.tree.Pos(w.Dest)
 	}
-	hops := b.hops[c.base:][:c.tree.Depth(c.tree.Leaf(c.pos))]
-	return c.tree.endingOf(c.pos).Join(append(buf, hops...), w.Set.table.Addr(w.Dest)), true
+	for _, w := range wants {
+		sum += uint64(w.Set.stamps.get(w.Dest).high)
+	}
+	for _, w := range wants {
+		sum += w.Set.saved.restamped.words.get(w.Dest/64) | w.Set.overlay.held.words.get(w.Dest/64)
+	}
+	frozen, overlaid := make([]chain, 0, inStep), make([]chain, 0, inStep)
+	for i, w := range wants {
+		if w.Set.overlay.held.Has(w.Dest) {
+			overlaid = append(overlaid, chain{Want: w})
+		} else if places[i]+1 != 0 {
+			frozen = append(frozen, chain{Want: w, at: w.Set.tree.Leaf(places[i])})
+		}
+	}
+	return sum + warmFrozen(frozen) + warmOverlaid(overlaid)
+}
+
+// nearby is how many nodes share a line of the cache, at least.
+const nearby = 4
+
+func warmFrozen(chains []chain) (sum uint64) {
+	for i, c := range chains {
+		chains[i].left = c.Set.tree.Depth(c.at) - max(c.TTL, 1)
+	}
+	// The addresses are read last, all together. Those of very long routes may be left out.
+	addrs := make([]*route.Addr, 0, 16*inStep)
+	for _, c := range chains {
+		if _, dests := c.Set.table.Numbered(); c.TTL == 0 || c.left < 0 {
+			addrs = append(addrs, &dests[c.Dest])
+		}
+	}
+	for len(chains) > 0 {
+		waiting := chains[:0]
+		for _, c := range chains {
+			t := c.Set.tree
+			hops, _ := t.table.Numbered()
+			for near := true; near && c.left >= 0; c.left-- {
+				if (c.left == 0 || c.TTL == 0) && len(addrs) < cap(addrs) {
+					addrs = append(addrs, &hops[t.HopID(c.at)])
+				}
+				parent := t.Parent(c.at)
+				c.at, near = parent, c.at-parent < nearby
+			}
+			if c.left >= 0 {
+				waiting = append(waiting, c)
+			}
+		}
+		chains = waiting
+		for _, c := range chains {
+			sum += uint64(c.Set.tree.Parent(c.at))
+		}
+	}
+	for _, a := range addrs {
+		sum += uint64(a[0])
+	}
+	return sum
+}
+
+func warmOverlaid(chains []chain) (sum uint64) {
+	for i, c := range chains {
+		chains[i].at = Node(c.Set.overlay.index(c.Dest))
+	}
+	for i, c := range chains {
+		chains[i].at = c.Set.overlay.paths[c.at].leaf
+	}
+	for more := len(chains) > 0; more; {
+		more = false
+		for i, c := range chains {
+			e := c.Set.overlay.nodes[c.at].edge
+			sum += uint64(c.Set.table.Hop(e.hop)[0])
+			chains[i].at, more = e.parent, more || e.parent != 0
+		}
+	}
+	return sum
 }

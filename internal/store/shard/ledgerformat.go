@@ -233,13 +233,14 @@ func (s *State) captureLedgers() func(kv.Writer) {
 		dropped = append(dropped, r.appendKey([]byte(ledgerPrefix)))
 	}
 	var writes []func(kv.Writer)
+	var w blob.Writer
 	for _, l := range s.inMemoryLedgers() {
 		if l.revised <= s.saved.version {
 			continue
 		}
 		key, latest, write := l.roundID().appendKey([]byte(ledgerPrefix)), s.Event(l.ID) == l, l.capture()
 		writes = append(writes, func(rows kv.Writer) {
-			var w blob.Writer
+			w = w[:0]
 			w.Bool(latest)
 			write(&w)
 			rows.Set(key, w)

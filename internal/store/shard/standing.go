@@ -83,7 +83,7 @@ func (v *VantagePoint) precarious(d routeset.Dest, measured, now route.Time) boo
 	if !v.courses.has(d) {
 		return false
 	}
-	r, _ := v.Routes.Route(d, make([]route.Addr, 0, route.MaxHops+1))
+	r, _ := v.Routes.Route(d, nil)
 	// No trace is sure of a dark end, since the last router may only be out of replies.
 	broken := r.Stop == route.Dark || r.Stop.Broken() && now.Sub(measured) >= UnheardAfter && !v.lastingBreak(d, r)
 	if !broken && (v.undone.empty() || len(v.reporting(d)) > 0) {

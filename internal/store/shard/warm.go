@@ -72,10 +72,11 @@ func (v *VantagePoint) warmPaths(dests []routeset.Dest) {
 // warmed visits some paths in order, and fetches them ahead. The bitmap must not change meanwhile.
 func (v *VantagePoint) warmed(paths *roaring.Bitmap) iter.Seq[routeset.Dest] {
 	return func(yield func(routeset.Dest) bool) {
-		some, left := make([]routeset.Dest, 0, warmAtOnce), paths.GetCardinality()
-		for d := range routeset.Dests(paths) {
-			if some, left = append(some, d), left-1; len(some) < warmAtOnce && left > 0 {
-				continue
+		var rest roaring.IntIterator
+		for rest.Initialize(paths); rest.HasNext(); {
+			some := make([]routeset.Dest, 0, warmAtOnce)
+			for len(some) < warmAtOnce && rest.HasNext() {
+				some = append(some, routeset.Dest(rest.Next()))
 			}
 			if len(some) > 1 {
 				v.warmPaths(some)
@@ -85,7 +86,6 @@ func (v *VantagePoint) warmed(paths *roaring.Bitmap) iter.Seq[routeset.Dest] {
 					return
 				}
 			}
-			some = some[:0]
 		}
 	}
 }
