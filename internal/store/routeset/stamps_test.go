@@ -42,7 +42,7 @@ func TestStampsAndTheirLoansKeepEveryTimeAsPagesComeIntoUse(t *testing.T) {
 			s.stamps.reserve(slices.Values(slices.Repeat([]Dest{draw()}, pageWorth)))
 		}
 		dests := slices.Sorted(maps.Keys(then))
-		for i, st := range lent.read(Bitmap(dests)) {
+		for i, st := range lent.read(Bitmap(dests), nil) {
 			if st != then[dests[i]] {
 				t.Fatalf("round %d: the loan has %v for %d, want %v", round, st, dests[i], then[dests[i]])
 			}

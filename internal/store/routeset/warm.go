@@ -1,10 +1,6 @@
 package routeset
 
-import (
-	"slices"
-
-	"changewatch.dev/changewatch/internal/route"
-)
+import "changewatch.dev/changewatch/internal/route"
 
 // Reading a route follows a chain of a dozen links through gigabytes, and waits for memory at each.
 // The functions here follow many chains in step, so that the waits overlap. A core looks only so far ahead,
@@ -24,19 +20,6 @@ type Want struct {
 func Warm(wants []Want) {
 	for ; len(wants) > 0; wants = wants[min(len(wants), inStep):] {
 		warmSome(wants[:min(len(wants), inStep)])
-	}
-}
-
-// Routes visits the current routes of those paths that have one, until visit returns false. Each is good until the next.
-func Routes(wants []Want, visit func(route.Route) bool) {
-	buf := make([]route.Addr, 0, route.MaxHops+1)
-	for some := range slices.Chunk(wants, inStep) {
-		warmSome(some)
-		for _, w := range some {
-			if r, ok := w.Set.Route(w.Dest, buf); ok && !visit(r) {
-				return
-			}
-		}
 	}
 }
 

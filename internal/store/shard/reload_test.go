@@ -103,6 +103,36 @@ func (t *teller) compare(other *fixture, entries int) {
 	if diff != "" {
 		t.f.t.Fatalf("after a reload at entry %d, replicas differ in %s", entries, diff)
 	}
+	t.f.checkShortCuts()
+}
+
+// checkShortCuts holds the flags and sieves against the sets that they stand for.
+func (f *fixture) checkShortCuts() {
+	for h := range f.varying {
+		if !f.hashVaries(h.Hop) {
+			f.t.Fatalf("%v is not marked as varying", h)
+		}
+	}
+	for _, vp := range f.vps {
+		for d := range routeset.Dest(f.table.Dests()) {
+			var batched, unfrozen, missed bool
+			for _, b := range vp.suspicions.batches {
+				in := b.paths.Contains(uint32(d))
+				batched, missed = batched || in, missed || in && vp.suspicions.sieve.of(d)&b.bit == 0
+			}
+			for _, c := range vp.closing {
+				in := c.unfrozen.Contains(uint32(d))
+				unfrozen, missed = unfrozen || in, missed || in && vp.closingSieve.of(d)&c.bit == 0
+			}
+			for _, l := range vp.ledgers {
+				claimed := l.account(vp).claimed
+				missed = missed || claimed != nil && claimed.Contains(uint32(d)) && !vp.claimed.Has(d)
+			}
+			if missed || batched != vp.suspicions.batched.Has(d) || unfrozen != vp.unfrozen.Has(d) || vp.Routes.Tracks(d) != vp.Routes.Tracked().Contains(uint32(d)) {
+				f.t.Fatalf("path %d of %s has wrong flags: it is batched %v, unfrozen %v, and missed by a sieve or the claims %v", d, vp.Name, batched, unfrozen, missed)
+			}
+		}
+	}
 }
 
 // stateForms leaves out only what says which parts are saved, and the caches and indexes. Answers show whether those are right.

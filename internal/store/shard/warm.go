@@ -104,7 +104,7 @@ func (s *State) warmFates(fates []Fate) {
 // What these return only keeps the compiler from dropping the reads.
 
 //go:noinline
-func (s *listedShelf) warmRecords(dests []routeset.Dest) (sum int) {
+func (s *listedShelf) warmRecords(dests []routeset.Dest) (sum int) { //nolint:unparam // as above
 	for _, d := range dests {
 		if s.has(d) {
 			at, _ := s.at.Get(d)
