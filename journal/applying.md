@@ -1,7 +1,7 @@
 # What applying the log costs, and a server's memory
 
 At `eec6226d`, applying took 12% of a full-size server's time in the events, 18% when calm and up to 24% after a repair. That is 5 µs a probe on each of three replicas.
-**The aim was a third of that. It fell by about 30%, and its garbage by half or more.** The rows that a log writes are byte for byte the same, so nothing is gated.
+**The aim was a third of that. It fell by a fifth to a third in events and after repairs, by a tenth at most when calm, and its garbage by half.** The rows that a log writes are byte for byte the same, so nothing is gated.
 
 ## The roofline
 
@@ -59,10 +59,11 @@ Step 1 has these, which were not measured apart:
 Step 5 took a batch of checks from 763 ns each to 601 in a trial of its own, and a second trial gave 1,521 with no fetching, and 899. The replay showed nothing.
 We kept it because it needs no pool and is no longer than the old.
 
-**On real servers,** one of three ran `eec6226d` and two ran steps 1 to 4 with the kept excerpts, so all applied one log at one time. No promise broke.
+**On real servers,** one of three ran `eec6226d` and two ran steps 1 to 4, so all applied one log at one time. No promise broke.
 
 | `State.Apply` | Old | New, a leader | New, no leader |
 |---|---|---|---|
+| The first 10 s, too short for its few samples | 0.4 s | 0.8 | 0.4 |
 | 10 to 40 s | 2.0 s | 1.9 | 1.8 |
 | 40 to 135 s | 8.9 s | 6.5 | 5.8 |
 | 135 to 200 s | 11.5 s | 7.9 | 7.5 |
