@@ -34,7 +34,7 @@ func (e *Footprint) MayHaveLent(c *Change) bool {
 	deserted := e.over && e.wide && c.leaves(func(h route.Addr) bool {
 		return 8*e.joined[h] > e.lessons && e.p.evidence.Heard(h) <= e.Closed.Add(term.Converging/4)
 	})
-	returns := e.Regained(c.Old, c.New) && (deserted || c.Old.Stop.Broken() || e.OffDetour(c))
+	returns := (deserted || c.Old.Stop.Broken() || e.OffDetour(c)) && e.Regained(c.Old, c.New) // which goes through all its sites
 	if returns && c.Imported && (deserted || !e.over) && (c.V.ArrivedSince(c.Dest, e.Began) || c.leaves(e.broughtIntoUse)) {
 		return true
 	}

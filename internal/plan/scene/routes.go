@@ -31,7 +31,7 @@ func (e *Footprint) OnDetour(r route.Route) bool {
 
 // OffDetour reports whether a change leaves a hop of the event's detour. A few odd paths may have joined one that most have left.
 func (e *Footprint) OffDetour(c *Change) bool {
-	return slices.ContainsFunc(c.Old.Hops, func(h route.Addr) bool { return e.joined[h] > e.left[h] && !c.New.Crosses(h) })
+	return c.leaves(func(h route.Addr) bool { return e.joined[h] > e.left[h] })
 }
 
 // SharesDetour reports whether a change has joined a hop that a fair share of the event's have.

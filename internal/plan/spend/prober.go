@@ -5,7 +5,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
@@ -22,8 +21,7 @@ type Prober struct {
 	asked, measured, returned route.Time
 
 	nextID probe.OrderID
-	jobs   map[probe.OrderID]Job
-	issued []issue // oldest first
+	flight flight
 	busy   map[routeset.Dest]int
 	// earlier holds the paths that are busy with an earlier leader's trace. inHandUntil is when its other orders cease to hold theirs.
 	earlier     roaring.Bitmap
@@ -40,7 +38,7 @@ type Prober struct {
 
 // NewProber returns one whose orders are numbered from first on.
 func (p *Spender) NewProber(vp *shard.VantagePoint, first probe.OrderID) *Prober {
-	return &Prober{VantagePoint: vp, p: p, nextID: first, jobs: map[probe.OrderID]Job{}, busy: map[routeset.Dest]int{}}
+	return &Prober{VantagePoint: vp, p: p, nextID: first, busy: map[routeset.Dest]int{}}
 }
 
 // Resume takes it that results have come until the shard's last.
@@ -98,11 +96,6 @@ const (
 // JobLife leaves a prober time to start an order and carry it out.
 const JobLife = probe.OrderLife + 4*time.Second
 
-type issue struct {
-	id probe.OrderID
-	at route.Time
-}
-
 // NewID returns the id for an order whose result no job waits for.
 func (v *Prober) NewID() probe.OrderID {
 	v.nextID++
@@ -111,31 +104,32 @@ func (v *Prober) NewID() probe.OrderID {
 
 func (v *Prober) track(now route.Time, j Job) probe.OrderID {
 	id := v.NewID()
-	v.jobs[id] = j
+	v.flight.add(id, now, j)
 	v.busy[j.Dest]++
-	v.issued = append(v.issued, issue{id, now})
 	return id
 }
 
 func (v *Prober) finish(id probe.OrderID) (Job, bool) {
-	j, ok := v.jobs[id]
+	j, ok := v.flight.take(id)
 	if ok {
-		delete(v.jobs, id)
 		v.release(j.Dest)
 	}
 	return j, ok
 }
 
 func (v *Prober) release(d routeset.Dest) {
-	if v.busy[d]--; v.busy[d] == 0 {
+	if v.busy[d] > 1 {
+		v.busy[d]--
+	} else {
 		delete(v.busy, d)
 	}
 }
 
 // expire gives up on orders that were lost.
 func (v *Prober) expire(now route.Time) {
-	for len(v.issued) > 0 && now.Sub(v.issued[0].at) > JobLife {
-		if j, ok := v.finish(term.Pop(&v.issued).id); ok && j.Done != nil {
+	before := now.Add(-JobLife)
+	for j, ok := v.flight.takeLost(before); ok; j, ok = v.flight.takeLost(before) {
+		if v.release(j.Dest); j.Done != nil {
 			j.Done(now, nil)
 		}
 	}

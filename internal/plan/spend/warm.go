@@ -15,6 +15,7 @@ const InStep = 64
 type chains struct {
 	ids, routers [InStep]routeset.HopID
 	names        [InStep]route.Addr
+	paths        [InStep / 2]routeset.Want
 }
 
 func (p *Spender) warmRouters(hops []routeset.HopID) (routers []routeset.HopID, names []route.Addr) {
@@ -48,4 +49,17 @@ func (p *Spender) WarmWatch(hops []routeset.HopID) {
 		names[i] = p.Table.Hop(id)
 	}
 	p.watchCap.spacer.Warm(routers)
+}
+
+// warmUrgent makes the routes of the first urgent tasks quick to read.
+func (v *Prober) warmUrgent() {
+	paths := v.p.chains.paths[:0]
+	for i := range min(len(v.urgent), cap(paths)) {
+		if d := v.urgent[i].Dest; i == 0 || d != v.urgent[i-1].Dest {
+			paths = append(paths, routeset.Want{Set: v.Routes, Dest: d})
+		}
+	}
+	if len(paths) > 1 {
+		routeset.Warm(paths)
+	}
 }
