@@ -123,8 +123,8 @@ func TestTheNearestSampleIsTheWitness(t *testing.T) {
 		belief.Nearness
 	}{{path{2, 2, 5}, belief.RoutedAlike}, {path{2, 1, 5}, belief.SameLegAndAlike}, {asked, belief.Twin}} {
 		s.Add(belief.Sample{Row: s.row(step.path), Class: step.class(), Moved: true, Fair: true})
-		if w, _ := s.Witness(s.row(asked), asked.class()); w.Nearness != step.Nearness {
-			t.Errorf("after a sample of %v the witness is of nearness %d, want %d", step.path, w.Nearness, step.Nearness)
+		if w, _ := s.Witness(s.row(asked), asked.class()); w != step.Nearness {
+			t.Errorf("after a sample of %v the witness is of nearness %d, want %d", step.path, w, step.Nearness)
 		}
 	}
 }

@@ -48,12 +48,12 @@ func TestRecordsAddUpByWitnessLegAndSource(t *testing.T) {
 	var rs records
 	counts := map[standing]Count{}
 	for range 3000 {
-		w := Witness{Nearness(rng.IntN(2)), lean(rng.IntN(2)), rank(rng.IntN(ranks))}
+		w := witness{Nearness(rng.IntN(2)), lean(rng.IntN(2)), rank(rng.IntN(ranks))}
 		s := standing{w, lean(rng.IntN(int(leans))), lean(rng.IntN(int(leans)))}
 		var want [3]Count
 		for o, c := range counts {
 			for i, like := range [...]bool{true, o.leg == s.leg, o.source == s.source} {
-				if like && o.Witness == w {
+				if like && o.witness == w {
 					want[i] = want[i].Plus(c)
 				}
 			}

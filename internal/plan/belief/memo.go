@@ -43,15 +43,15 @@ func (n *news) since(version uint32, o atlas.Origin) bool {
 }
 
 // recall returns the witness of the row and class that a memo is for.
-func (m *Model) recall(memo *Memo, r Row, c atlas.Class) Witness {
+func (m *Model) recall(memo *Memo, r Row, c atlas.Class) witness {
 	if memo.epoch != m.epoch {
 		memo.ranking = 0
 	}
 	if memo.epoch != m.epoch || m.word.news.since(memo.at, c.Origin) {
-		n, count := m.nearest(r, c)
+		n, count := m.Witness(r, c)
 		memo.at, memo.epoch, memo.nearness, memo.lean = m.word.news.version, m.epoch, n, count.roughLean()
 	}
-	w := Witness{Nearness: memo.nearness, lean: memo.lean}
+	w := witness{Nearness: memo.nearness, lean: memo.lean}
 	if m.ranks(w.Nearness) {
 		if memo.ranking == 0 {
 			memo.ranking = m.word.ranking(c)

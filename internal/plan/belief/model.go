@@ -40,8 +40,8 @@ const (
 // Two prefixes of one origin take other AS paths one time in five.
 var mistrust = [nearnesses]float64{SameProvider: 0.9, SameOrigin: 0.5, RoutedAlike: 0.4, SameLegAndOrigin: 0.25, SameLegAndAlike: 0.15, Twin: 0.1}
 
-// Witness is the nearest evidence on a class of destinations.
-type Witness struct {
+// witness is the nearest evidence on a class of destinations.
+type witness struct {
 	Nearness Nearness
 	lean     lean
 	// rank is what the ASes above the class say, where it has no sample of its own.
@@ -89,17 +89,8 @@ func New(word *Word, first Count) *Model {
 // Listen makes the model part of another event.
 func (m *Model) Listen(word *Word) { m.word, m.epoch = word, m.epoch+1 }
 
-// Witness returns the nearest evidence on a row's paths to a class, and its count.
-func (m *Model) Witness(r Row, c atlas.Class) (Witness, Count) {
-	n, count := m.nearest(r, c)
-	w := Witness{Nearness: n, lean: count.roughLean()}
-	if m.ranks(n) {
-		w.rank = m.word.rank(m.word.ranking(c))
-	}
-	return w, count
-}
-
-func (m *Model) nearest(r Row, c atlas.Class) (Nearness, Count) {
+// Witness returns how near the nearest samples are to a row's paths to a class, and their count.
+func (m *Model) Witness(r Row, c atlas.Class) (Nearness, Count) {
 	o := &m.inHand
 	if o.origin != c.Origin || o.version != m.word.news.version || o.epoch != m.epoch {
 		o.origin, o.version, o.epoch, o.cells, o.word = c.Origin, m.word.news.version, m.epoch, m.cells.of(c.Origin), m.word.origins[c.Origin]
@@ -151,9 +142,10 @@ func (m *Model) mistrust(n Nearness) float64 {
 // Add takes in a sample.
 func (m *Model) Add(s Sample) {
 	e := entryOf(s)
-	var count Count
-	e.witness, count = m.Witness(s.Row, s.Class)
-	e.flags |= flagsOf(count)
+	n, count := m.Witness(s.Row, s.Class)
+	if e.witness, e.flags = (witness{Nearness: n, lean: count.roughLean()}), e.flags|flagsOf(count); s.Fair && m.ranks(n) {
+		e.witness.rank = m.word.rank(m.word.ranking(s.Class))
+	}
 	m.log = append(m.log, e)
 	m.count(e)
 	// A stay speaks of its destination only where others do move.
@@ -201,7 +193,7 @@ func (m *Model) score(e entry, against bool) {
 	clear(m.judged)
 }
 
-func (m *Model) standingOf(r Row, w Witness) standing {
+func (m *Model) standingOf(r Row, w witness) standing {
 	return standing{w, m.legs[r.leg].leans, m.sources[r.source].leans}
 }
 
@@ -235,7 +227,7 @@ func (m *Model) Estimate(r Row, c atlas.Class, memo *Memo) Estimate {
 }
 
 func (m *Model) judge(s standing) verdict {
-	w, doubt := s.Witness, m.mistrust(s.Nearness)
+	w, doubt := s.witness, m.mistrust(s.Nearness)
 	ranked, byLeg, bySource := m.records.like(s)
 	p := m.byWitness[w.Nearness][w.lean].Rate(typical[w.lean].Rate(m.Rate(), doubt/(1-doubt)), 8)
 	if w.rank != 0 {

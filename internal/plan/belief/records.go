@@ -4,7 +4,7 @@ import "slices"
 
 // standing is all the evidence on a path, reduced to its kind.
 type standing struct {
-	Witness
+	witness
 	leg, source lean
 }
 
@@ -69,8 +69,8 @@ func (rs records) like(s standing) (all, byLeg, bySource Count) {
 }
 
 // ranked returns the record of such a witness at some rank.
-func (rs records) ranked(w Witness, r rank) Count {
+func (rs records) ranked(w witness, r rank) Count {
 	w.rank = r
-	all, _, _ := rs.like(standing{Witness: w})
+	all, _, _ := rs.like(standing{witness: w})
 	return all
 }

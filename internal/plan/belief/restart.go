@@ -18,7 +18,7 @@ type entry struct {
 	at          route.Time
 	row         Row
 	alike, dest routeset.Dest
-	witness     Witness
+	witness     witness
 	flags       flags
 }
 

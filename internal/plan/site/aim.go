@@ -2,7 +2,6 @@ package site
 
 import (
 	"slices"
-	"time"
 
 	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/scene"
@@ -74,20 +73,4 @@ func (x *question) book(now route.Time, ttl int, hop route.Addr) bool {
 // Far from the site, any other may be some other change.
 func (x *question) foreseen(r *probe.Result) bool {
 	return r.Hop == x.moved || x.was.Crosses(r.Hop) || x.q.familiarity(r.Hop) >= familiar
-}
-
-// noteAttempt holds a large event to so many refused checks a second in this shard, and two for each that goes.
-// Where the cap is the limit nearly all are refused, and each has cost a prediction.
-func (a *Holding) noteAttempt(now route.Time, sent bool) {
-	const perShard, least = 400, 10
-	if !a.e.large() {
-		return
-	}
-	perSecond := max(perShard*float64(a.Reported().GetCardinality())/float64(max(a.e.Reported(), 1)), least)
-	a.refusedUntil = max(a.refusedUntil, now.Add(-time.Second/2))
-	if each := time.Duration(float64(time.Second) / perSecond); sent {
-		a.refusedUntil = a.refusedUntil.Add(-2 * each)
-	} else {
-		a.refusedUntil = a.refusedUntil.Add(each)
-	}
 }

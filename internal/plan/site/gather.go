@@ -194,12 +194,19 @@ func (q *Inquiry) gather(now route.Time, v *scene.Vantage) {
 		g.addTree(roaring.Or(special, v.Routes.Overlay()))
 	} else {
 		dests := q.Dests()
+		var elsewhere []routeset.Dest
 		for _, d := range dests {
-			if v.Claimed(d) > 0 || len(v.Formers(d)) > 0 {
+			switch r, _ := v.Routes.Route(d, buf[:0]); {
+			case len(v.Formers(d)) > 0, v.Claimed(d) > 0 && r.Crosses(q.Cell.Hop):
 				consider(d, q.routeAtOnset(a.Account, d, later))
-			} else if r, _ := v.Routes.Route(d, buf[:0]); r.Crosses(q.Cell.Hop) {
+			case r.Crosses(q.Cell.Hop):
 				consider(d, r)
+			case a.Foreign(d) && q.mayBeMoved(a.Account, d):
+				elsewhere = append(elsewhere, d)
 			}
+		}
+		for d, r := range q.broughtHere(a.Account, elsewhere, later) {
+			consider(d, r)
 		}
 		p.Worked(uint64(4 * len(dests)))
 	}

@@ -76,10 +76,13 @@ func (t *Part) needsProbe(i int32) bool {
 }
 
 func (t *Part) nextVerification(now route.Time) (spend.Task, bool) {
+	if !t.verifying.allows(now, routineWork) {
+		return spend.Task{}, false
+	}
 	q := t.q
 	// The paths in doubt come before those that are reported already.
-	doubting := (q.model.Hashed() || t.Unsure.GetCardinality() > t.Mute.GetCardinality()) && t.doubts > 0 && !t.Unsure.IsEmpty()
-	for steps, refused := 0, 0; steps < 512 && refused < spend.Refusals && t.idle < len(t.Dests) && t.refusedUntil <= now; steps++ {
+	doubting := t.doubts > 0 && !t.Unsure.IsEmpty() && (q.model.Hashed() || t.Unsure.GetCardinality() > t.Mute.GetCardinality())
+	for steps, refused := 0, 0; steps < 512 && refused < spend.Refusals && t.idle < len(t.Dests) && t.verifying.allows(now, routineWork); steps++ {
 		t.cursor = (t.cursor + t.stride) % len(t.Dests)
 		i := int32(t.cursor)
 		if len(t.heavy) > 0 && q.assessed.Sub(q.Seen) > time.Second {
@@ -101,7 +104,7 @@ func (t *Part) nextVerification(now route.Time) (spend.Task, bool) {
 			continue
 		}
 		job, ok := t.verify(now, i)
-		if t.noteAttempt(now, ok); ok {
+		if t.verifying.note(now, routineWork, ok); ok {
 			return job, true
 		}
 		refused++
@@ -141,6 +144,10 @@ func (t *Part) verify(now route.Time, i int32) (spend.Task, bool) {
 // trace remaps a member around the site's hop.
 func (t *Part) trace(now route.Time, i int32, u pace.Urgency, purpose probe.Purpose) (spend.Task, bool) {
 	q, p, ttl := t.q, t.e.p, int(t.group(i).ttl)
+	booking := spend.Booking{Forecast: &t.e.traces}
+	if u < pace.Urgent && !p.spend.Fits(now, u, booking) {
+		return spend.Task{}, false
+	}
 	r, _ := t.v.Routes.Route(t.Dests[i], p.scratch.was[:0])
 	hops := p.scratch.guess[:0]
 	for k := -nearest - 2; k < offsets && k < -nearest+4; k++ {
@@ -151,8 +158,7 @@ func (t *Part) trace(now route.Time, i int32, u pace.Urgency, purpose probe.Purp
 		}
 	}
 	// A remap asks the hops at the edge of a change twice.
-	booking := spend.Booking{Forecast: &t.e.traces}
-	if u < pace.Urgent && !p.spend.Fits(now, u, booking) || !p.spend.Book(now, u, q.rate()/2, hops...) {
+	if !p.spend.Book(now, u, q.rate()/2, hops...) {
 		return spend.Task{}, false
 	}
 	guessed := q.model.Source(t.group(i).row) == predicted

@@ -217,3 +217,30 @@ func (q *Inquiry) anyCross(a *report.Account, paths *roaring.Bitmap, later func(
 	}
 	return n <= 4*sample
 }
+
+// broughtHere yields the routes of some paths of one origin, which only another event's detour can have brought to the hop.
+// Mostly it has brought none of a vantage point's. So the others are predicted only if it has brought one of an even sample, or the first of a class.
+func (q *Inquiry) broughtHere(a *report.Account, paths []routeset.Dest, later func() []*report.Account) iter.Seq2[routeset.Dest, route.Route] {
+	const sample = 12
+	return func(yield func(routeset.Dest, route.Route) bool) {
+		var classes, rest []routeset.Dest
+		crossed := false
+		for i, d := range paths {
+			if alike := q.e.p.Atlas.Class(d).Alike; !slices.Contains(classes, alike) {
+				classes = append(classes, alike)
+			} else if i%(len(paths)/sample+1) != 0 {
+				rest = append(rest, d)
+				continue
+			}
+			r := q.routeAtOnset(a, d, later)
+			if crossed = crossed || r.Crosses(q.Cell.Hop); !yield(d, r) {
+				return
+			}
+		}
+		for _, d := range rest {
+			if !crossed || !yield(d, q.routeAtOnset(a, d, later)) {
+				return
+			}
+		}
+	}
+}

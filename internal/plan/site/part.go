@@ -54,6 +54,7 @@ type Part struct {
 	// heavy are the members to verify first. The rest are gone round by a stride, and idle counts the steps since one needed a probe.
 	heavy                []int32
 	cursor, stride, idle int
+	sampling, verifying  patience
 }
 
 // group is the members that nothing tells apart: they share a row and a class.

@@ -1,8 +1,6 @@
 package site
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"changewatch.dev/changewatch/internal/plan/atlas"
@@ -12,65 +10,6 @@ import (
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
 )
-
-// candidate is a group with what a sample of it is worth: the errors that it is likely to put right.
-type candidate struct {
-	part  *Part
-	group *group
-	worth float32
-}
-
-func byWorth(a, b candidate) int { return cmp.Compare(b.worth, a.worth) }
-
-// shortlist keeps the best of a part's candidates.
-type shortlist struct {
-	room int
-	best []candidate
-	bar  float32
-	// origin is the best group of the unsampled origin in hand, and rest what its others are worth.
-	origin candidate
-	rest   float32
-}
-
-// offer takes the groups in their order, in which an origin's mostly lie together. Its first sample speaks for them all.
-func (s *shortlist) offer(c candidate, unsampled bool) {
-	switch {
-	case !unsampled:
-		s.add(c)
-	case s.origin.group == nil || s.origin.group.class.Origin != c.group.class.Origin:
-		s.endOrigin()
-		s.origin = c
-	case c.worth > s.origin.worth:
-		s.origin, s.rest = c, s.rest+s.origin.worth
-	default:
-		s.rest += c.worth
-	}
-}
-
-func (s *shortlist) endOrigin() {
-	if s.origin.worth += s.rest; s.origin.group != nil {
-		s.add(s.origin)
-	}
-	s.origin, s.rest = candidate{}, 0
-}
-
-func (s *shortlist) add(c candidate) {
-	// Each shard has its own favourites, or all would ask the same origins at once.
-	c.worth *= 0.25 + float32(term.Mix(term.Mix(uint32(c.group.class.Origin), uint32(c.part.e.p.Shard)), 1)>>24)/340
-	if c.worth <= s.bar {
-		return
-	}
-	if s.best = append(s.best, c); len(s.best) > 8*s.room {
-		slices.SortFunc(s.best, byWorth)
-		s.best, s.bar = s.best[:2*s.room], s.best[2*s.room].worth
-	}
-}
-
-func (s *shortlist) take() []candidate {
-	s.endOrigin()
-	slices.SortFunc(s.best, byWorth)
-	return s.best[:min(len(s.best), 2*s.room)]
-}
 
 // pick is a member that an assessment wants sampled.
 type pick struct {
@@ -123,7 +62,11 @@ func (t *Part) nextSample(now route.Time, u pace.Urgency) (spend.Task, bool) {
 		}
 	}
 	// A pick that waits for a busy router goes to the back, so that it holds up no other.
-	for refused := 0; refused < min(len(t.picks), 4*spend.Refusals); {
+	temper := otherSamples
+	if u == pace.Pressing {
+		temper = pressingSamples
+	}
+	for refused := 0; refused < len(t.picks) && t.sampling.allows(now, temper); {
 		next := term.Pop(&t.picks)
 		i, g := next.member, t.group(next.member)
 		if t.marks[i] >= silent || !t.v.MayProbe(t.Dests[i]) {
@@ -140,7 +83,7 @@ func (t *Part) nextSample(now route.Time, u pace.Urgency) (spend.Task, bool) {
 		if !ok && deepest != t {
 			x, ok = t.ask(now, i, toLearn, u)
 		}
-		if ok {
+		if t.sampling.note(now, temper, ok); ok {
 			if t.q.sent, x.drawnBy = t.q.sent+1, t; next.witnesses == 0 {
 				t.e.asked[g.class.Origin] = now.Add(answerTime)
 			}

@@ -90,7 +90,7 @@ func (a *Holding) wantRefused(untraced *roaring.Bitmap) {
 }
 
 func (a *Holding) nextRoute(now route.Time) (spend.Task, bool) {
-	for len(a.wanted) > 0 {
+	for len(a.wanted) > 0 && a.tracing.allows(now, routineWork) {
 		d := term.Pop(&a.wanted)
 		if a.IsTraced(d) || !a.v.MayProbe(d) {
 			continue
@@ -98,7 +98,7 @@ func (a *Holding) nextRoute(now route.Time) (spend.Task, bool) {
 		for _, t := range a.parts {
 			if i, ok := t.find(d); ok && t.Moved.Contains(uint32(d)) {
 				job, ok := t.trace(now, i, pace.Idle+pace.Idle/2, probe.Routes)
-				if !ok {
+				if a.tracing.note(now, routineWork, ok); !ok {
 					break
 				}
 				done := job.Done

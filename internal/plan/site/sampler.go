@@ -49,9 +49,9 @@ type scratch struct {
 	was, guess [route.MaxHops + 1]route.Addr
 	hits       [3]pace.Hit
 
-	groups                []group
-	shortlist, candidates []candidate
-	moved, unsure, mute   []routeset.Dest
+	groups              []group
+	shortlist           shortlist
+	moved, unsure, mute []routeset.Dest
 }
 
 // New returns one with no site.

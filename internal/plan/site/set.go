@@ -59,14 +59,13 @@ type Holding struct {
 	// leftovers were found still cut off between an undo and this round. Until they are traced again, the ledger takes that cut for their old route.
 	leftovers roaring.Bitmap
 	// missed have had a check that was aimed by their predicted route, and showed nothing.
-	missed roaring.Bitmap
-	// refusedUntil is the time until which the cap has refused enough of its verifying checks.
-	refusedUntil route.Time
-	swapsDue     []*swapTest
+	missed   roaring.Bitmap
+	swapsDue []*swapTest
 	// wanted are the paths to trace next, as of wantedAt. tracingAll says that more will be as soon as these have gone.
 	wanted     []routeset.Dest
 	wantedAt   route.Time
 	tracingAll bool
+	tracing    patience
 }
 
 // Open begins the work for a report.

@@ -34,7 +34,7 @@ func (t *Part) explain(i int32, state ledger.State) (grounds []string) {
 		say("no probe of this path gave a usable reply")
 	}
 	if w, count := t.q.model.Witness(g.row, g.class); count.Total() > 0 {
-		say("of the %s, %d were seen to move and %d to stay", witnesses[w.Nearness], count.Moved, count.Stayed)
+		say("of the %s, %d were seen to move and %d to stay", witnesses[w], count.Moved, count.Stayed)
 	}
 	if place, open := t.rankOf(g); g.open > 0 {
 		say("by its chance it has rank %d of the site's %d unprobed paths at this vantage point", place, open)
