@@ -46,11 +46,12 @@ func (cs *cells) of(o atlas.Origin) []cell {
 	return cs.all[s.start:][:s.len]
 }
 
-func (cs *cells) add(r Row, c atlas.Class, moved bool) {
+// add counts a sample, and returns what its leg had before.
+func (cs *cells) add(r Row, c atlas.Class, moved bool) onLeg {
 	s := cs.origins[c.Origin]
 	of := cs.all[s.start:][:s.len]
-	i := seek(of, r, c.Alike)
-	if i == len(of) || of[i].Row != r || of[i].alike != c.Alike {
+	i, had := find(of, r, c.Alike)
+	if had.twins.Total() == 0 {
 		// An origin has room for a power of two, and moves to the end when that is full.
 		if s.len&(s.len-1) == 0 {
 			s.start = uint32(len(cs.all))
@@ -64,27 +65,39 @@ func (cs *cells) add(r Row, c atlas.Class, moved bool) {
 		of[i] = cell{Row: r, alike: c.Alike}
 	}
 	of[i].Add(moved)
+	return had
+}
+
+// onLeg counts an origin's samples on one leg: all, those of one class, and those of that which also share a source.
+type onLeg struct{ origin, alike, twins Count }
+
+// find returns the place of a cell among those of its origin, and their counts on its leg.
+func find(of []cell, r Row, alike routeset.Dest) (at int, sums onLeg) {
+	at = seek(of, r, alike)
+	from := at
+	for from > 0 && of[from-1].leg == r.leg {
+		from--
+	}
+	for i := from; i < len(of) && of[i].leg == r.leg; i++ {
+		c := &of[i]
+		if sums.origin = sums.origin.Plus(c.Count); c.alike == alike {
+			if sums.alike = sums.alike.Plus(c.Count); c.source == r.source {
+				sums.twins = c.Count
+			}
+		}
+	}
+	return at, sums
 }
 
 // nearest returns the count of the nearest samples on a row's leg, among an origin's cells. It is zero if the leg has none.
 func nearest(of []cell, r Row, alike routeset.Dest) (Nearness, Count) {
-	at := seek(of, r, alike)
-	if at < len(of) && of[at].Row == r && of[at].alike == alike {
-		return Twin, of[at].Count
-	}
-	var sum Count
-	lo, hi := at, at
-	for _, n := range [...]Nearness{SameLegAndAlike, SameLegAndOrigin} {
-		near := func(c *cell) bool { return c.leg == r.leg && (c.alike == alike || n == SameLegAndOrigin) }
-		for ; lo > 0 && near(&of[lo-1]); lo-- {
-			sum = sum.Plus(of[lo-1].Count)
-		}
-		for ; hi < len(of) && near(&of[hi]); hi++ {
-			sum = sum.Plus(of[hi].Count)
-		}
-		if lo < hi {
-			return n, sum
-		}
+	switch _, sums := find(of, r, alike); {
+	case sums.twins.Total() > 0:
+		return Twin, sums.twins
+	case sums.alike.Total() > 0:
+		return SameLegAndAlike, sums.alike
+	case sums.origin.Total() > 0:
+		return SameLegAndOrigin, sums.origin
 	}
 	return SameProvider, Count{}
 }

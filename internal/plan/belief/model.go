@@ -51,10 +51,9 @@ type witness struct {
 // Model holds the samples of one site.
 type Model struct {
 	rows
-	word *Word
-	// epoch changes when all memos are void.
-	epoch uint16
-	cells cells
+	word   *Word
+	unread unread
+	cells  cells
 	// first and log are all that it has counted.
 	first Count
 	log   []entry
@@ -63,8 +62,7 @@ type Model struct {
 	// inHand has the cells and the word's count of the origin that was last asked about, as of the word's version.
 	inHand struct {
 		origin  atlas.Origin
-		version uint32
-		epoch   uint16
+		version int
 		cells   []cell
 		word    Count
 	}
@@ -83,17 +81,17 @@ type history struct {
 
 // New returns a model that starts from some fair samples of the whole site.
 func New(word *Word, first Count) *Model {
-	return &Model{word: word, epoch: 1, judged: map[key]verdict{}, first: first, history: history{fresh: first}}
+	return &Model{word: word, unread: unread{all: true}, judged: map[key]verdict{}, first: first, history: history{fresh: first}}
 }
 
 // Listen makes the model part of another event.
-func (m *Model) Listen(word *Word) { m.word, m.epoch = word, m.epoch+1 }
+func (m *Model) Listen(word *Word) { m.word, m.unread, m.inHand.version = word, unread{all: true}, 0 }
 
 // Witness returns how near the nearest samples are to a row's paths to a class, and their count.
 func (m *Model) Witness(r Row, c atlas.Class) (Nearness, Count) {
 	o := &m.inHand
-	if o.origin != c.Origin || o.version != m.word.news.version || o.epoch != m.epoch {
-		o.origin, o.version, o.epoch, o.cells, o.word = c.Origin, m.word.news.version, m.epoch, m.cells.of(c.Origin), m.word.origins[c.Origin]
+	if o.origin != c.Origin || o.version != m.word.version {
+		o.origin, o.version, o.cells, o.word = c.Origin, m.word.version, m.cells.of(c.Origin), m.word.origins[c.Origin]
 	}
 	if len(o.cells) > 0 && m.OnLeg(r).Total() > 0 {
 		if n, count := nearest(o.cells, r, c.Alike); count.Total() > 0 {
@@ -129,6 +127,9 @@ func (m *Model) Noise() float64 {
 	return 2 * m.Rate()
 }
 
+// Samples returns how many it has.
+func (m *Model) Samples() int { return len(m.log) }
+
 // Fresh returns the count behind Rate.
 func (m *Model) Fresh() Count { return m.fresh }
 
@@ -152,7 +153,7 @@ func (m *Model) Add(s Sample) {
 	if leg := m.OnLeg(s.Row); s.Moved || (leg.moves() || leg.Total() < 3) && m.FromSource(s.Row).moves() || len(m.sources) == 1 && m.fresh.Moved > 0 && leg.Total() < 3 {
 		m.word.add(s)
 	}
-	m.word.news.note(s.Class.Origin)
+	m.word.version++
 }
 
 func (m *Model) count(e entry) {
@@ -163,13 +164,16 @@ func (m *Model) count(e entry) {
 	}
 	// A cell has one say in its leg, and another if it turns out to be divided. Otherwise a large origin would outvote the rest.
 	divided := against && e.is(witnessSlight)
-	if e.witness.Nearness < SameLegAndOrigin || divided {
-		m.legs[e.row.leg].add(moved)
+	u, leg, source := &m.unread, &m.legs[e.row.leg], &m.sources[e.row.source]
+	if (e.witness.Nearness < SameLegAndOrigin || divided) && leg.add(moved) {
+		u.legs = append(u.legs, e.row.leg)
 	}
-	if e.witness.Nearness < Twin || divided {
-		m.sources[e.row.source].add(moved)
+	if (e.witness.Nearness < Twin || divided) && source.add(moved) {
+		u.sources = append(u.sources, e.row.source)
 	}
-	m.cells.add(e.row, e.class(), moved)
+	if had := m.cells.add(e.row, e.class(), moved); leg.paths > 0 && (had.origin.turns(moved) || had.alike.turns(moved) || source.paths > 0 && had.twins.turns(moved)) {
+		u.origins = append(u.origins, e.origin)
+	}
 }
 
 func (m *Model) score(e entry, against bool) {
@@ -189,7 +193,10 @@ func (m *Model) score(e entry, against bool) {
 	k := m.standingOf(e.row, w).key()
 	m.byWitness[w.Nearness][w.lean].Add(moved)
 	m.records.add(k, moved)
-	m.legs[e.row.leg].records.add(k, moved)
+	// The first sample to go against a leg's record may show that it has been misjudged.
+	if own := m.legs[e.row.leg].records.add(k, moved); min(own.Moved, own.Stayed) == 1 && (own.Moved == 1) == moved && m.PathsOnLeg(e.row) > 0 {
+		m.unread.legs = append(m.unread.legs, e.row.leg)
+	}
 	clear(m.judged)
 }
 

@@ -36,12 +36,14 @@ func (rs records) from(k key) int {
 	return lo
 }
 
-func (rs *records) add(k key, moved bool) {
+// add counts a sample, and returns the record that it has gone to.
+func (rs *records) add(k key, moved bool) Count {
 	i := rs.from(k)
 	if i == len(*rs) || (*rs)[i].key != k {
 		*rs = slices.Insert(*rs, i, record{key: k})
 	}
 	(*rs)[i].Add(moved)
+	return (*rs)[i].Count
 }
 
 func (rs records) of(k key) Count {

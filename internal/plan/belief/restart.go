@@ -110,7 +110,7 @@ func (m *Model) Reclass(word *Word, classOf func(routeset.Dest) atlas.Class) {
 }
 
 func (m *Model) reset() {
-	m.epoch++
+	m.Listen(m.word)
 	m.history, m.cells = history{fresh: m.first}, cells{}
 	m.forgetCounts()
 	clear(m.judged)
@@ -128,7 +128,7 @@ func (w *Word) forgetStays(until route.Time) {
 	})
 	if len(w.stays) < had {
 		w.cones.doubt()
-		w.news.noteAll()
-		w.edition++
+		w.news = append(w.news, 0) // so that no model has heard it all
+		w.voided, w.edition, w.version = len(w.news), w.edition+1, w.version+1
 	}
 }

@@ -17,22 +17,28 @@ type rows struct {
 	sourceAt map[Source]uint32
 }
 
-// leaning is a count that knows its lean.
+// leaning is the count of a leg or a source. Paths is how many of the shard's it has.
 type leaning struct {
 	Count
 	leans lean
+	paths int32
 }
 
-func (l *leaning) set(c Count) { *l = leaning{c, c.lean()} }
+func (l *leaning) set(c Count) { l.Count, l.leans = c, c.lean() }
 
-func (l *leaning) add(moved bool) {
+// add counts a sample, and reports whether that is news to any of the shard's paths. Each of the first few is.
+func (l *leaning) add(moved bool) bool {
+	was := l.leans
 	l.Add(moved)
 	l.set(l.Count)
+	return l.paths > 0 && (l.leans != was || l.Total() <= FewSamples)
 }
 
+// FewSamples of a leg or a source say too little of it.
+const FewSamples = 8
+
 type leg struct {
-	name  Leg
-	paths int32
+	name Leg
 	leaning
 	// records holds its own record under each standing: a hash may split one leg while the others move whole.
 	records records
@@ -72,18 +78,22 @@ func (m *rows) OnLeg(r Row) Count { return m.legs[r.leg].Count }
 // FromSource returns the count of a row's source.
 func (m *rows) FromSource(r Row) Count { return m.sources[r.source].Count }
 
-// CountPaths changes the number of the shard's paths on a row's leg.
-func (m *rows) CountPaths(r Row, by int32) { m.legs[r.leg].paths += by }
+// CountPaths changes the number of the shard's paths in a row. There is no news of a row that has none.
+func (m *rows) CountPaths(r Row, by int32) {
+	m.legs[r.leg].paths += by
+	m.sources[r.source].paths += by
+}
 
-// PathsOnLeg returns that number.
+// PathsOnLeg returns their number on its leg.
 func (m *rows) PathsOnLeg(r Row) int { return int(m.legs[r.leg].paths) }
 
 // forgetCounts leaves the rows as they were before any sample.
 func (m *rows) forgetCounts() {
 	for i := range m.legs {
-		m.legs[i].leaning, m.legs[i].records = leaning{}, nil
+		m.legs[i].set(Count{})
+		m.legs[i].records = nil
 	}
 	for i := range m.sources {
-		m.sources[i].leaning = leaning{}
+		m.sources[i].set(Count{})
 	}
 }

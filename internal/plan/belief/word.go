@@ -20,7 +20,11 @@ type Word struct {
 	traits   []int32
 	edition  int32
 	outdated bool
-	news     news
+	// news lists the origins whose counts have changed their lean. Memos from before voided of them do not hold.
+	news   []atlas.Origin
+	voided int
+	// version changes with each sample at any site, and is never zero.
+	version int
 }
 
 // classNumber is an index of a word's classes. Zero is that of all which it has not met.
@@ -38,7 +42,7 @@ type class struct {
 func NewWord(upstreams func(atlas.Class) []alike.Upstream) *Word {
 	return &Word{
 		upstreams: upstreams, origins: map[atlas.Origin]Count{}, numbers: map[routeset.Dest]classNumber{}, classes: make([]class, 1),
-		cones: newCones(), edition: 1,
+		cones: newCones(), edition: 1, version: 1,
 	}
 }
 
@@ -64,8 +68,11 @@ func (w *Word) add(s Sample) {
 		w.cones.learn(w.traitsOf(w.ranking(c)), moved)
 		w.outdated = true
 	}
-	w.classes[n].Add(moved)
 	origin := w.origins[c.Origin]
+	if origin.turns(moved) || w.classes[n].turns(moved) {
+		w.news = append(w.news, c.Origin)
+	}
+	w.classes[n].Add(moved)
 	origin.Add(moved)
 	w.origins[c.Origin] = origin
 }

@@ -45,6 +45,10 @@ type Inquiry struct {
 	shedTo, toShed int
 	// firstAssessed is when its sampling began.
 	firstAssessed, assessed route.Time
+	// reviewed is when all its groups were last judged, by so many samples. behind says that some have not been since a later one.
+	reviewed   route.Time
+	reviewedBy int
+	behind     bool
 	// expected is how many of its paths have moved, missing how many of those are not reported, and wrong the errors of both kinds.
 	expected, missing, wrong float64
 	// noise is the chance below which a path counts for none of those.
@@ -115,14 +119,14 @@ func (q *Inquiry) step(now route.Time) {
 	} else if q.urgency() < pressing {
 		every = max(every, min(time.Duration(q.groups)*100*time.Microsecond, now.Sub(max(q.Seen, q.Restarted))/8, 5*time.Second))
 	}
-	if q.assessed == 0 || (p.HasTime() || q.runsDry(now, every)) && (q.stale && since >= every || q.picked > 0 && since >= max(every, time.Second)) {
+	if q.assessed == 0 || (p.HasTime() || q.runsDry(now, every)) && ((q.stale || q.behind && q.reviewDue(now)) && since >= every || q.picked > 0 && since >= max(every, time.Second)) {
 		// On a busy server the next assessment will be late too, and the picks must last until then.
 		q.assess(now, max(every, min(since, 2*time.Second)))
 	}
 	q.recheck(now)
 }
 
-// leisure is the wait between assessments, for each group. One takes about half a microsecond.
+// leisure is the wait between assessments, for each group.
 func (q *Inquiry) leisure() time.Duration {
 	const least, most = 3, 60
 	// An event's sites share one site's time, by their errors.

@@ -71,12 +71,30 @@ func (t *Part) needsProbe(i int32) bool {
 	if t.q.Dark && (m == dark || m < silent && g.standing == inferredMoved) {
 		return true
 	}
-	// A few paths are quicker to probe than to reason about.
-	return m < silent && (g.standing == inferredMoved || len(t.Dests) <= t.v.Budget()/4 || len(t.Dests) <= 8*t.v.Budget() && len(t.picks) == 0 && t.q.assessed.Sub(t.q.Seen) > term.Converging/4 && t.q.model.Rate() > doubtAt/4 || g.chance >= doubtAt/4 && (len(t.picks) == 0 || t.q.model.Hashed()))
+	return m < silent && (g.standing == inferredMoved || t.probesAll() || g.chance >= doubtAt/4 && t.probesPossible())
+}
+
+// probesAll reports whether it has so few paths that they are quicker to probe than to reason about.
+func (t *Part) probesAll() bool {
+	return len(t.Dests) <= t.v.Budget()/4 || len(t.Dests) <= 8*t.v.Budget() && len(t.picks) == 0 && t.q.assessed.Sub(t.q.Seen) > term.Converging/4 && t.q.model.Rate() > doubtAt/4
+}
+
+// probesPossible reports whether samples can do no more for the paths that may well have moved.
+func (t *Part) probesPossible() bool { return len(t.picks) == 0 || t.q.model.Hashed() }
+
+// needsNone reports whether its last assessment has left no member that could need a probe now. It says nothing once one has been opened again.
+func (t *Part) needsNone() bool {
+	return t.counted && !t.q.Dark && t.inferred == 0 && (t.possible == 0 || !t.probesPossible()) && !t.probesAll()
 }
 
 func (t *Part) nextVerification(now route.Time) (spend.Task, bool) {
 	if !t.verifying.allows(now, routineWork) {
+		return spend.Task{}, false
+	}
+	if t.needsNone() {
+		if t.possible == 0 {
+			t.idle = len(t.Dests)
+		}
 		return spend.Task{}, false
 	}
 	q := t.q

@@ -29,6 +29,8 @@ type Part struct {
 	// wrong is its part of the errors that the site expects.
 	wrong float64
 	yield yield
+	// judgedBy is what held when all its groups were last judged.
+	judgedBy grounds
 
 	marks   []mark
 	groupOf []int32
@@ -54,7 +56,10 @@ type Part struct {
 	// heavy are the members to verify first. The rest are gone round by a stride, and idle counts the steps since one needed a probe.
 	heavy                []int32
 	cursor, stride, idle int
-	sampling, verifying  patience
+	// inferred counts the open members that were reported when it was last assessed, and possible the others that may well have moved.
+	inferred, possible  int32
+	counted             bool
+	sampling, verifying patience
 }
 
 // group is the members that nothing tells apart: they share a row and a class.
@@ -73,10 +78,14 @@ type group struct {
 
 // judgement is what is believed of a group's open members.
 type judgement struct {
-	chance   float32
-	standing standing
+	chance float32
+	// errs is the errors that each adds to the site's, and worth what a sample would put right.
+	errs, worth float32
+	standing    standing
 	// tried says that its leg has had enough samples like it.
 	tried bool
+	// unsampled says that its origin has had none, and elsewhere that another of the event's sites reports it.
+	unsampled, elsewhere bool
 	// inherited says that an earlier leader reported it, on samples that this one may never hear of.
 	// doubted says that it left some of them waiting for a probe.
 	inherited, doubted bool
@@ -153,7 +162,7 @@ func (t *Part) set(i int32, m mark) {
 			t.ownStays += c.by
 		}
 	}
-	t.marks[i] = m
+	t.marks[i], t.counted = m, t.counted && (was < silent || m >= silent)
 	changed := t.state(i)
 	if m.open() && g.standing == inDoubt {
 		t.NoteDoubt(t.Dests[i])

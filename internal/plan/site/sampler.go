@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/rand/v2"
 
+	"changewatch.dev/changewatch/internal/plan/belief"
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/evidence"
 	"changewatch.dev/changewatch/internal/plan/pace"
@@ -50,6 +51,7 @@ type scratch struct {
 	hits       [3]pace.Hit
 
 	groups              []group
+	news                belief.News
 	shortlist           shortlist
 	moved, unsure, mute []routeset.Dest
 }

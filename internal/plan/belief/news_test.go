@@ -11,7 +11,7 @@ import (
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-func TestAMemoNeverChangesAnEstimate(t *testing.T) {
+func TestAMemoThatNoNewsHasTouchedChangesNoEstimate(t *testing.T) {
 	const classes = 600
 	rng := rand.New(rand.NewPCG(1, 2))
 	classOf := func(d routeset.Dest) atlas.Class { return atlas.Class{Origin: atlas.Origin(d/2 + 1), Alike: d} }
@@ -22,11 +22,13 @@ func TestAMemoNeverChangesAnEstimate(t *testing.T) {
 	}
 	word := newWord()
 	models := []*belief.Model{belief.New(word, belief.Count{}), belief.New(word, belief.Count{})}
-	m, memos := models[0], make([]belief.Memo, classes)
+	m, memos, touched := models[0], make([]belief.Memo, classes), 0
+	m.CountPaths(m.Row(2, 0), 1)
+	var news belief.News
 	for step := range 120 {
-		for range 10 {
+		for range 40 {
 			from, d := models[rng.IntN(2)], routeset.Dest(rng.IntN(classes))
-			from.Add(belief.Sample{Row: from.Row(2, belief.Leg(rng.IntN(2))), Class: classOf(d), Dest: d, At: route.Time(step), Moved: d%14 < 5, Fair: true})
+			from.Add(belief.Sample{Row: from.Row(belief.Source(2+rng.IntN(2)), belief.Leg(rng.IntN(2))), Class: classOf(d), Dest: d, At: route.Time(step), Moved: d%14 < 5 != (rng.IntN(8) == 0), Fair: true})
 		}
 		switch word.Refresh(); step {
 		case 50:
@@ -37,10 +39,17 @@ func TestAMemoNeverChangesAnEstimate(t *testing.T) {
 			word = newWord()
 			m.Listen(word)
 		}
+		m.TakeNews(&news)
 		for d := range routeset.Dest(classes) {
+			if news.Touches(m.Row(2, 0), classOf(d).Origin, &memos[d]) {
+				touched++
+			}
 			if got, want := m.Estimate(m.Row(2, 0), classOf(d), &memos[d]), m.Estimate(m.Row(2, 0), classOf(d), new(belief.Memo)); got != want {
 				t.Fatalf("at step %d class %d has %+v, and %+v without its memo", step, d, got, want)
 			}
 		}
+	}
+	if touched > 120*classes/2 {
+		t.Errorf("the news touched %d of %d estimates", touched, 120*classes)
 	}
 }
