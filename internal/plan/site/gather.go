@@ -226,8 +226,8 @@ func (q *Inquiry) gather(now route.Time, v *scene.Vantage) {
 
 // part puts the members in order, and in groups.
 func (g *gathering) part(a *Holding) *Part {
+	g.sort()
 	q, p, n := g.q, a.e.p, len(g.members)
-	slices.Sort(g.members)
 	t := q.newPart(a)
 	t.Dests, t.marks, t.groupOf = make([]routeset.Dest, n), make([]mark, n), make([]int32, n)
 	t.guests, t.stride, t.cursor = g.guests, watch.Stride(n), p.rng.IntN(n)
@@ -283,4 +283,23 @@ func (g *gathering) divide(t *Part) {
 		}
 	}
 	t.groups, p.scratch.groups = slices.Clone(groups), groups
+}
+
+// sort puts the members in order. Where they are a fair share of all destinations, each is simply put in its place.
+func (g *gathering) sort() {
+	p := g.q.e.p
+	if len(g.members) < p.Table.Dests()/64 {
+		slices.Sort(g.members)
+		return
+	}
+	ways := slices.Grow(p.scratch.ways[:0], p.Table.Dests())[:p.Table.Dests()]
+	for _, m := range g.members {
+		ways[m>>32] = uint32(m) + 1
+	}
+	g.members, p.scratch.ways = g.members[:0], ways
+	for d, way := range ways {
+		if way != 0 {
+			g.members, ways[d] = append(g.members, uint64(d)<<32|uint64(way-1)), 0
+		}
+	}
 }

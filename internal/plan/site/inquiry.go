@@ -49,6 +49,8 @@ type Inquiry struct {
 	reviewed   route.Time
 	reviewedBy int
 	behind     bool
+	// owed says that some of its parts are, so that it goes on with the next slice.
+	owed bool
 	// expected is how many of its paths have moved, missing how many of those are not reported, and wrong the errors of both kinds.
 	expected, missing, wrong float64
 	// noise is the chance below which a path counts for none of those.
@@ -119,7 +121,7 @@ func (q *Inquiry) step(now route.Time) {
 	} else if q.urgency() < pressing {
 		every = max(every, min(time.Duration(q.groups)*100*time.Microsecond, now.Sub(max(q.Seen, q.Restarted))/8, 5*time.Second))
 	}
-	if q.assessed == 0 || (p.HasTime() || q.runsDry(now, every)) && ((q.stale || q.behind && q.reviewDue(now)) && since >= every || q.picked > 0 && since >= max(every, time.Second)) {
+	if q.assessed == 0 || q.owed && p.HasTime() || (p.HasTime() || q.runsDry(now, every)) && ((q.stale || q.behind && q.reviewDue(now)) && since >= every || q.picked > 0 && since >= max(every, time.Second)) {
 		// On a busy server the next assessment will be late too, and the picks must last until then.
 		q.assess(now, max(every, min(since, 2*time.Second)))
 	}

@@ -26,11 +26,11 @@ type grounds struct {
 	early, failed, unproven, scattered, offline, concluded bool
 }
 
-func (t *Part) grounds() grounds {
+func (t *Part) grounds(now route.Time) grounds {
 	q, met := t.q, t.witnessed()
 	return grounds{
 		met: met, witnessed: met || t.cannotTell(), allMoved: t.ownStays == 0, divided: q.model.Fresh().Stayed > 0, noisy: q.noise > 0,
-		early: q.tooSoon(q.assessed), failed: q.failed(), unproven: q.unproven(), scattered: q.Scattered, offline: t.v.Offline(), concluded: q.concluded,
+		early: q.tooSoon(now), failed: q.failed(), unproven: q.unproven(), scattered: q.Scattered, offline: t.v.Offline(), concluded: q.concluded,
 	}
 }
 

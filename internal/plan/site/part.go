@@ -29,8 +29,9 @@ type Part struct {
 	// wrong is its part of the errors that the site expects.
 	wrong float64
 	yield yield
-	// judgedBy is what held when all its groups were last judged.
+	// judgedBy is what held when all its groups were last judged, and owed says that they are to be again.
 	judgedBy grounds
+	owed     bool
 
 	marks   []mark
 	groupOf []int32

@@ -50,6 +50,8 @@ type scratch struct {
 	was, guess [route.MaxHops + 1]route.Addr
 	hits       [3]pace.Hit
 
+	// ways is by destination, and all zero between calls.
+	ways                []uint32
 	groups              []group
 	news                belief.News
 	shortlist           shortlist
