@@ -67,3 +67,17 @@ func TestRecordsAddUpByWitnessLegAndSource(t *testing.T) {
 		rs.add(s.key(), moved)
 	}
 }
+
+func TestClassesKeepTheirNumbersAsTheyGrowMany(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	var ns numbers
+	plain := map[routeset.Dest]classNumber{}
+	for n := range classNumber(3 * fewClasses) {
+		d := routeset.Dest(rng.IntN(100 + 4*int(n)))
+		if ns.of(d) != plain[d] {
+			t.Fatalf("of %d classes, that of destination %d has the number %d, want %d", len(plain), d, ns.of(d), plain[d])
+		}
+		plain[d] = n + 1
+		ns.set(d, n+1)
+	}
+}

@@ -3,7 +3,6 @@ package belief
 import (
 	"changewatch.dev/changewatch/internal/plan/alike"
 	"changewatch.dev/changewatch/internal/plan/atlas"
-	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
 // Word is what the sites of one event have seen of each class of destinations, wherever they saw it.
@@ -12,7 +11,7 @@ type Word struct {
 	upstreams func(atlas.Class) []alike.Upstream
 	origins   map[atlas.Origin]Count
 	// numbers knows a class by its first destination.
-	numbers map[routeset.Dest]classNumber
+	numbers numbers
 	classes []class
 	stays   []stay
 	cones   cones
@@ -27,9 +26,6 @@ type Word struct {
 	version int
 }
 
-// classNumber is an index of a word's classes. Zero is that of all which it has not met.
-type classNumber uint32
-
 type class struct {
 	Count
 	traits span
@@ -41,21 +37,21 @@ type class struct {
 // NewWord returns a Word with no samples.
 func NewWord(upstreams func(atlas.Class) []alike.Upstream) *Word {
 	return &Word{
-		upstreams: upstreams, origins: map[atlas.Origin]Count{}, numbers: map[routeset.Dest]classNumber{}, classes: make([]class, 1),
+		upstreams: upstreams, origins: map[atlas.Origin]Count{}, classes: make([]class, 1),
 		cones: newCones(), edition: 1, version: 1,
 	}
 }
 
 func (w *Word) number(c atlas.Class) classNumber {
-	n := w.numbers[c.Alike]
+	n := w.numbers.of(c.Alike)
 	if n == 0 {
-		n = classNumber(len(w.classes))
-		w.numbers[c.Alike], w.classes = n, append(w.classes, class{})
+		n, w.classes = classNumber(len(w.classes)), append(w.classes, class{})
+		w.numbers.set(c.Alike, n)
 	}
 	return n
 }
 
-func (w *Word) alike(c atlas.Class) Count { return w.classes[w.numbers[c.Alike]].Count }
+func (w *Word) alike(c atlas.Class) Count { return w.classes[w.numbers.of(c.Alike)].Count }
 
 func (w *Word) add(s Sample) {
 	c, moved := s.Class, s.Moved

@@ -121,7 +121,8 @@ func (q *Inquiry) step(now route.Time) {
 	} else if q.urgency() < pressing {
 		every = max(every, min(time.Duration(q.groups)*100*time.Microsecond, now.Sub(max(q.Seen, q.Restarted))/8, 5*time.Second))
 	}
-	if q.assessed == 0 || q.owed && p.HasTime() || (p.HasTime() || q.runsDry(now, every)) && ((q.stale || q.behind && q.reviewDue(now)) && since >= every || q.picked > 0 && since >= max(every, time.Second)) {
+	due := since >= every && (q.stale || q.behind && q.reviewDue(now) || q.picked > 0 && since >= time.Second)
+	if q.assessed == 0 || q.owed && p.HasTime() || due && (p.HasTime() || q.runsDry(now, every)) {
 		// On a busy server the next assessment will be late too, and the picks must last until then.
 		q.assess(now, max(every, min(since, 2*time.Second)))
 	}
