@@ -18,7 +18,7 @@ import (
 const fansOut = 2
 
 // large reports whether one router would need over twenty seconds to answer for all the event's paths.
-func (e *Set) large() bool { return float64(e.Size()) > 20*e.p.spend.Rate(1) }
+func (e *Set) large() bool { return float64(e.size) > 20*e.p.spend.Rate(1) }
 
 // aimByRoute finds a TTL at which a reported member's predicted route differs, and whose router has room.
 // Its first check is as far from the site as can be, and its second as near. It is not aimed if no TTL would do.

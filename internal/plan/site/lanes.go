@@ -17,7 +17,12 @@ const auditsPerSecond = 400
 
 // SampleLanes adds the samples, the checks that verify, and the traces for lessons.
 func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
-	for _, t := range a.parts {
+	parts := a.parts
+	if a.calm {
+		parts = nil
+	}
+	a.calm = true
+	for _, t := range parts {
 		if !t.resting && len(t.picks)+len(t.referred) > 0 {
 			u := pace.Idle
 			if len(t.picks) > 0 && t.presses() {
@@ -28,12 +33,13 @@ func (a *Holding) SampleLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 		}
 	}
 	a.testSwaps(now)
-	for _, t := range a.parts {
+	for _, t := range parts {
 		if t.resting {
 			continue
 		}
 		learning := len(t.unclear) > 0 || len(t.q.tells.all) < enoughLessons && now.Sub(t.q.Seen) < term.Converging && t.q.Cell.Wide()
 		t.resting = !learning && t.idle >= len(t.Dests) && len(t.picks)+len(t.referred) == 0
+		a.calm = a.calm && t.resting
 		if t.idle < len(t.Dests) && t.q.assessed != 0 && !t.e.p.Behind(now) {
 			weight := float64(spend.VerifyWeight)
 			if t.q.model.Hashed() {
@@ -115,7 +121,7 @@ func (t *Part) nextVerification(now route.Time) (spend.Task, bool) {
 			}
 			continue
 		}
-		if t.idle = 0; t.v.IsBusy(t.Dests[i]) || doubting && t.group(i).standing == inferredMoved && steps%16 != 15 {
+		if t.idle = 0; doubting && t.group(i).standing == inferredMoved && steps%16 != 15 || t.v.IsBusy(t.Dests[i]) {
 			if len(t.heavy) > 0 && i == t.heavy[0] {
 				t.heavy = t.heavy[1:]
 			}

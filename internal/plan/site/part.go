@@ -260,12 +260,12 @@ func (t *Part) share(now route.Time, i int32, at route.Time, m mark, drawnBy *Pa
 
 // stir has the part looked at with the next orders.
 func (t *Part) stir() {
-	t.resting = false
+	t.resting, t.calm = false, false
 	t.Rouse()
 }
 
 // revisit has all its members gone through again.
-func (t *Part) revisit() { t.idle, t.resting = 0, false }
+func (t *Part) revisit() { t.idle, t.resting, t.calm = 0, false, false }
 
 func (t *Part) forgetStays() {
 	for i, m := range t.marks {
@@ -369,7 +369,7 @@ func (q *Inquiry) newPart(a *Holding) *Part {
 // join makes a part its account's.
 func (t *Part) join() {
 	t.from, t.to = t.Dests[0], t.Dests[len(t.Dests)-1]
-	t.parts = append(t.parts, t)
+	t.parts, t.calm = append(t.parts, t), false
 	t.AddEstimate(&t.Estimate)
 }
 

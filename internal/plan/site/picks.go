@@ -44,7 +44,7 @@ func (t *Part) sampleWorth() float64 {
 	case len(t.picks) == 0:
 		return 0
 	}
-	return float64(t.picks[0].worth) * t.yield.perProbe() / float64(t.e.Size()+small)
+	return float64(t.picks[0].worth) * t.yield.perProbe() / float64(t.e.size+small)
 }
 
 // awaits reports whether the first sample of an origin is under way, at any of the event's sites.

@@ -42,6 +42,8 @@ type Set struct {
 	turn int
 	// wrong is the errors to be expected at all the sites.
 	wrong float64
+	// size is the event's, as of the last step. That takes a look at every site.
+	size int
 	// pooled says that the word has the classes of all shards.
 	pooled bool
 	// concluded says that none is being sampled any more.
@@ -54,6 +56,8 @@ type Holding struct {
 	e     *Set
 	v     *scene.Vantage
 	parts []*Part
+	// calm says that they are all resting.
+	calm bool
 	// untested are the paths whose proofs wait for the test of a swap, and swapsDue the tests that a backlog has put off.
 	untested roaring.Bitmap
 	// leftovers were found still cut off between an undo and this round. Until they are traced again, the ledger takes that cut for their old route.
@@ -70,7 +74,7 @@ type Holding struct {
 
 // Open begins the work for a report.
 func (p *Sampler) Open(r *report.Report) *Set {
-	p.sets[r.Footprint] = &Set{Report: r, p: p, word: p.newWord(), pooled: p.Atlas.Pooled(), asked: map[atlas.Origin]route.Time{}}
+	p.sets[r.Footprint] = &Set{Report: r, p: p, size: r.Size(), word: p.newWord(), pooled: p.Atlas.Pooled(), asked: map[atlas.Origin]route.Time{}}
 	return p.sets[r.Footprint]
 }
 
@@ -123,7 +127,7 @@ func (e *Set) AbsorbSites(from *Set) {
 		for _, t := range was.parts {
 			t.Holding = a
 		}
-		a.parts, was.parts = append(a.parts, was.parts...), nil
+		a.parts, a.calm, was.parts = append(a.parts, was.parts...), false, nil
 		a.swapsDue = append(a.swapsDue, was.swapsDue...)
 	}
 }
@@ -131,7 +135,7 @@ func (e *Set) AbsorbSites(from *Set) {
 // Step moves every site on.
 func (e *Set) Step(now route.Time) {
 	e.reclass()
-	if e.wrong = 0; now.Sub(e.refreshed) >= time.Second {
+	if e.wrong, e.size = 0, e.Size(); now.Sub(e.refreshed) >= time.Second {
 		e.refreshed = now
 		e.word.Refresh()
 		maps.DeleteFunc(e.asked, func(_ atlas.Origin, until route.Time) bool { return until <= now })

@@ -38,7 +38,7 @@ func (e *Set) takeInquiries(from *Set) {
 		a := e.HoldingAt(was.v)
 		for _, t := range was.parts {
 			if t.q.e == e {
-				t.Holding, a.parts = a, append(a.parts, t)
+				t.Holding, a.parts, a.calm = a, append(a.parts, t), false
 			}
 		}
 		was.parts = slices.DeleteFunc(was.parts, func(t *Part) bool { return t.Holding == a })
