@@ -106,6 +106,11 @@ func (t *Part) nextVerification(now route.Time) (spend.Task, bool) {
 	q := t.q
 	// The paths in doubt come before those that are reported already.
 	doubting := t.doubts > 0 && !t.Unsure.IsEmpty() && (q.model.Hashed() || t.Unsure.GetCardinality() > t.Mute.GetCardinality())
+	if doubting {
+		if job, ok := t.verifyDoubt(now); ok {
+			return job, true
+		}
+	}
 	for steps, refused := 0, 0; steps < 512 && refused < spend.Refusals && t.idle < len(t.Dests) && t.verifying.allows(now, routineWork); steps++ {
 		t.cursor = (t.cursor + t.stride) % len(t.Dests)
 		i := int32(t.cursor)
@@ -132,6 +137,22 @@ func (t *Part) nextVerification(now route.Time) (spend.Task, bool) {
 			return job, true
 		}
 		refused++
+	}
+	return spend.Task{}, false
+}
+
+// verifyDoubt draws one of the paths in doubt, if they are so few that going round all members would seldom meet one.
+func (t *Part) verifyDoubt(now route.Time) (spend.Task, bool) {
+	const few, draws = 16, 3
+	if !t.probesPossible() || few*t.Unsure.GetCardinality() > uint64(len(t.Dests)) {
+		return spend.Task{}, false
+	}
+	for range draws {
+		if i, _ := t.find(term.Some(t.e.p.rng, &t.Unsure)); t.needsProbe(i) && t.v.MayProbe(t.Dests[i]) {
+			job, ok := t.verify(now, i)
+			t.verifying.note(now, routineWork, ok)
+			return job, ok
+		}
 	}
 	return spend.Task{}, false
 }
