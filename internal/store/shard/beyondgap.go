@@ -68,15 +68,17 @@ func (v *VantagePoint) GapBefore(d routeset.Dest) (gap route.Route, by route.Add
 		return gap, by, false
 	}
 	c := v.course(d)
-	stored := c[len(c)-1].route
+	stored, refused := c[len(c)-1].route, false
 	for i := len(c) - 1; i > 0 && stored.Stop.Broken() && c[i].route.Stop != route.Reached; i-- {
+		// Under a ration, neither the first trace nor the last need have drawn the refusal.
+		refused = refused || c[i].route.Stop == route.Unreachable
 		if gap = c[i-1].route; c[i].how != changed {
 			continue
 		}
 		if route.BreaksBeyondGap(gap, c[i].route) {
 			return gap, c[i].route.Last(), alike(gap, stored)
 		}
-		if gap.Stop == route.Gap && (stored.Stop == route.Unreachable || c[i].route.Stop == route.Unreachable) && slices.Equal(gap.Hops, stored.Hops) {
+		if gap.Stop == route.Gap && refused && slices.Equal(gap.Hops, stored.Hops) {
 			return gap, gap.Last(), true // the last hop itself has refused
 		}
 	}
