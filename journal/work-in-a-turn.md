@@ -25,7 +25,7 @@ The longest wait for orders was 3.2 s, against 17 to 19 s, and the longest decis
 
 | Work | Its smallest piece | Why it stays |
 |---|---|---|
-| Assessing | One site, at all vantage points. It was most of the longest decision | Its picks are the best of all vantage points, so slicing changes what is sampled |
+| Assessing | One site, at all vantage points. It was most of the longest decision | It has [since been sliced](site-cost.md) |
 | Writing a ledger | One event's accounts, as bitmaps | A lead counts only once every path has a state |
 | Gathering, placing, reconciling | One vantage point | |
 | The first atlas of a new leader that was not next in line | The whole shard | See below |
