@@ -10,36 +10,57 @@ import (
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
-// A zone may have millions of candidates, of which a few are checked. So a rank is filled only when it is near the front.
+// A zone may have millions of candidates, of which a few are checked. So paths are listed only when a probe is free for
+// them: a few at first, and four times as many whenever those are spent.
 
 const (
-	// firstDraw of the paths in each stratum are listed at once. More follow while they are worth a look.
-	firstDraw = 8
-	// mostKin of a stray's origin are listed at each vantage point.
-	mostKin = 384
-	// front is how many ranks may be asked between two sortings.
-	front = 16
+	// firstDraw of the paths in each stratum are listed at first.
+	firstDraw = 2
+	// firstKin of a stray's origin are gone through at first, and mostKin at each vantage point in all.
+	firstKin, mostKin = 32, 384
 )
 
-// listZones gives a few more zones a rank, for the paths that cross most of each.
-func (a *canvass) listZones() {
-	const atOnce = 8
+// listing is how far a pass has got with a lead.
+type listing struct {
+	// crossed is the lead's, or zero if there is none.
+	crossed uint8
+	opened  bool
+	// kin counts the destinations that it has gone through.
+	kin uint16
+}
+
+func (a *canvass) listing(l lead) *listing {
+	if l.kin {
+		return &a.listings[2*l.zone.index+1]
+	}
+	return &a.listings[2*l.zone.index]
+}
+
+// admitZones gives a few more zones their leads, if any path may cross them.
+func (a *canvass) admitZones() {
+	const atOnce = 16
+	p, routes := a.e.p, a.v.Routes
 	for n := 0; n < atOnce && a.zoned < len(a.e.zones.list); n, a.zoned = n+1, a.zoned+1 {
-		z := a.e.zones.list[a.zoned]
-		if z.stray {
-			a.listKin(z, nil)
-		}
-		if z.repeat || a.e.Background {
+		z, crossed := a.e.zones.list[a.zoned], uint8(0)
+		a.listings = append(a.listings, listing{}, listing{})
+		all := !z.repeat && !a.e.Background
+		if !all && !z.stray {
 			continue
 		}
-		crossed := 0
-		for _, hop := range z.hops {
-			if !a.covers(z, hop) && (len(a.v.Routes.Tree().Find(hop)) > 0 || a.v.Routes.Count(hop) > 0) {
+		for i, id := range z.numbered(p.Table) {
+			if hop := z.hops[i]; (len(routes.Tree().FindID(id)) > 0 || routes.Count(hop) > 0) && !a.covers(z, hop) {
 				crossed++
 			}
 		}
-		if crossed > 0 {
-			a.expect(a.rankFor(z.key(crossed, false)))
+		admit := func(l lead) {
+			a.listing(l).crossed = l.crossed
+			a.admit(place{lead: l})
+		}
+		if p.Worked(1); z.stray && crossed > 0 {
+			admit(lead{z, crossed, true})
+		}
+		if all && crossed > 0 {
+			admit(lead{z, crossed, false})
 		}
 	}
 }
@@ -47,74 +68,87 @@ func (a *canvass) listZones() {
 // covers reports whether a site sees to all the paths at one of a zone's hops.
 func (a *canvass) covers(z *zone, hop route.Addr) bool { return !z.stray && a.e.HasWide(hop) }
 
-// listKin lists the first few of a stray's origin in each rank, or else more of one rank's.
-func (a *canvass) listKin(z *zone, only *rank) {
-	p, tree := a.e.p, a.v.Routes.Tree()
+// list lists some paths for the first place, which has none waiting.
+func (a *canvass) list() {
+	first := a.order[0]
+	a.demote(0)
+	switch r := first.rank; {
+	case r != nil:
+		if r.more = false; r.kin {
+			a.listKin(r.zone)
+		} else {
+			a.draw(r)
+		}
+		if len(r.waiting) == 0 {
+			r.looks += 1 + r.looks/4 // where other work has nearly all its paths, it must not stay at the front
+		}
+	case first.zone == nil:
+		a.listOrigins()
+		a.admit(place{})
+	case first.kin:
+		a.listing(first.lead).opened = true
+		a.listKin(first.zone)
+	default:
+		a.listing(first.lead).opened = true
+		a.draw(a.rankFor(first.zone.key(int(first.crossed), false)))
+	}
+}
+
+// listKin goes through some more of a stray's origin. The ranks that gain by it may ask for the next.
+func (a *canvass) listKin(z *zone) {
+	p, tree, done := a.e.p, a.v.Routes.Tree(), &a.listing(lead{zone: z, kin: true}).kin
 	own, ok := p.Table.DestOf(z.dest)
 	if !ok {
 		return
 	}
-	from, to := 0, firstDraw
-	planted := slices.ContainsFunc(z.hops, func(h route.Addr) bool { return len(tree.Find(h)) > 0 })
-	if only != nil {
-		from = max(only.drawn, firstDraw)
-		to, only.drawn = 4*from, 4*from
-	} else if planted || a.v.Routes.Overlay().Contains(uint32(own)) || slices.Contains(z.hops, z.dest) {
+	if *done == 0 {
 		a.listByRoute(z, own, true)
 	}
-	if a.e.AboutDests() || !planted {
+	kin := p.Atlas.Dests(p.Atlas.Class(own).Origin)
+	from, all := int(*done), min(len(kin), mostKin)
+	to := min(max(4*from, firstKin), all)
+	if a.e.AboutDests() || from >= to {
 		return
 	}
-	var buf [route.MaxHops + 1]route.Addr
-	var found [route.MaxHops + 1]int
+	*done = uint16(to)
 	var spans []span
-	kin := p.Atlas.Dests(p.Atlas.Class(own).Origin)
-	if len(kin) > firstDraw { // a few routes are quicker to read than a busy hop's spans
-		spans = spansOf(tree, z.hops)
-	}
-	for i, start := 0, int(term.Mix(uint32(own), uint32(a.pass+a.v.Index))>>8); i < min(len(kin), mostKin); i++ {
+	sorted := false
+	start, stride := int(term.Mix(uint32(own), uint32(a.pass+a.v.Index))>>8), watch.Stride(len(kin))
+	for i := from; i < to; i++ {
+		d := kin[(start+i*stride)%len(kin)]
+		if d == own || !a.Open(d) {
+			continue
+		}
 		var crossed, ttl int
-		d := kin[(start+i)%len(kin)]
-		if pos, ok := tree.Pos(d); ok && spans != nil && !a.v.Routes.Overlay().Contains(uint32(d)) {
+		// A few routes are quicker to read than a busy hop's spans.
+		if pos, ok := tree.Pos(d); ok && (sorted || to-i > 4) && !a.v.Routes.Overlay().Contains(uint32(d)) {
+			if !sorted {
+				spans, sorted = p.sorter.spansOf(tree, z.numbered(p.Table)), true
+			}
 			s := spanAt(spans, pos)
 			crossed, ttl = s.crossed(), s.ttl
 		} else {
-			r, _ := a.v.Routes.Route(d, buf[:0])
-			crossed, ttl = z.aim(r)
+			crossed, ttl = z.aim(a.route(d))
 		}
-		if crossed = min(crossed, len(z.hops)); crossed == 0 || only != nil && crossed != only.crossed {
-			continue
-		}
-		switch found[crossed]++; {
-		case found[crossed] == to+1:
-			a.expect(a.rankFor(z.key(crossed, true)))
-		case found[crossed] > from && found[crossed] <= to && a.wants(z, d):
-			a.enlist(a.rankFor(z.key(crossed, true)), d, ttl)
+		if crossed > 0 {
+			r := a.rankFor(z.key(crossed, true))
+			r.more = to < all
+			a.enlist(r, d, ttl)
 		}
 	}
-	p.Worked(uint64(len(spans) + min(len(kin), mostKin)))
+	p.Worked(uint64(len(spans) + to - from))
 }
 
-// expect notes that a rank has paths which are not listed.
-func (a *canvass) expect(r *rank) {
-	r.more = true
-	a.queue(r)
-}
-
-// draw lists some more of a rank's paths, and makes the ranks of the zone's other paths.
+// draw lists some more of a rank's paths, and the first of the zone's other ranks.
 func (a *canvass) draw(r *rank) {
-	if r.more = false; r.kin {
-		a.listKin(r.zone, r)
-		return
-	}
-	z, tree, from := r.zone, a.v.Routes.Tree(), r.drawn
+	p, z, tree, from := a.e.p, r.zone, a.v.Routes.Tree(), r.drawn
 	r.drawn += min(max(3*from, firstDraw), a.v.Budget()/2+firstDraw)
 	// Each pass starts elsewhere.
-	turns := func(all int) iter.Seq[int] {
+	turns := func(r *rank, from, all int) iter.Seq[int] {
 		r.more = r.more || r.drawn < all
 		return func(yield func(int) bool) {
-			for i, stride := from, watch.Stride(max(all, 1)); i < min(r.drawn, all) && yield((i+a.pass*firstDraw)*stride%all); i++ {
-				a.e.p.Worked(2)
+			for i, stride := from, watch.Stride(max(all, 1)); i < min(r.drawn, all) && yield((i+a.pass*4*firstDraw)*stride%all); i++ {
+				p.Worked(2)
 			}
 		}
 	}
@@ -125,67 +159,48 @@ func (a *canvass) draw(r *rank) {
 			continue
 		}
 		moved := a.v.Routes.ThroughOverlay(hop)
-		for at := range turns(len(moved)) {
+		for at := range turns(r, from, len(moved)) {
 			a.listByRoute(z, moved[at], false)
 		}
-		a.e.p.Worked(uint64(len(moved)) / 8)
+		p.Worked(uint64(len(moved)) / 8)
 	}
-	spans := spansOf(tree, z.hops)
-	a.e.p.Worked(uint64(len(spans)))
-	for _, t := range strataOf(slices.DeleteFunc(spans, func(s span) bool { return s.hops&covered != 0 })) {
-		if crossed := t.spans[0].crossed(); crossed != r.crossed {
-			if other := a.rankFor(z.key(crossed, false)); other.drawn == 0 {
-				a.expect(other)
+	spans := p.sorter.spansOf(tree, z.numbered(p.Table))
+	p.Worked(uint64(len(spans)))
+	begun := make([]*rank, 0, 8)
+	for t := range strataOf(slices.DeleteFunc(spans, func(s span) bool { return s.hops&covered != 0 })) {
+		to, from := r, from
+		if crossed := t[0].crossed(); crossed != r.crossed {
+			if to, from = a.rankFor(z.key(crossed, false)), 0; to.drawn == 0 {
+				to.drawn, begun = firstDraw, append(begun, to)
+			} else if !slices.Contains(begun, to) {
+				continue
 			}
-			continue
 		}
-		for at := range turns(t.paths()) {
+		for at := range turns(to, from, t.paths()) {
 			pos, ttl := t.nth(at)
 			if d := tree.Dest(pos); a.wants(z, d) {
-				a.enlist(r, d, ttl)
+				a.enlist(to, d, ttl)
 			}
 		}
+	}
+	for _, r := range append(begun, r) {
+		a.raise(r)
 	}
 }
 
+// route returns a path's, which is good until the next.
+func (a *canvass) route(d routeset.Dest) route.Route {
+	r, _ := a.v.Routes.Route(d, a.e.p.hops[:0])
+	return r
+}
+
 func (a *canvass) listByRoute(z *zone, d routeset.Dest, kin bool) {
-	var buf [route.MaxHops + 1]route.Addr
 	if a.e.p.Worked(4); !a.wants(z, d) {
 		return
 	}
-	r, _ := a.v.Routes.Route(d, buf[:0])
-	if crossed, ttl := z.aim(r); crossed > 0 {
+	if crossed, ttl := z.aim(a.route(d)); crossed > 0 {
 		a.enlist(a.rankFor(z.key(crossed, kin)), d, ttl)
 	}
 }
 
 func (a *canvass) wants(z *zone, d routeset.Dest) bool { return (z.stray || !a.Covers(d)) && a.Open(d) }
-
-// refill lists more of the likeliest ranks that are empty, if they belong at the front. It drops those that are spent,
-// and leaves the other empty ones last, likeliest first.
-func (a *canvass) refill() {
-	bar := 0.0
-	if len(a.order) > front {
-		bar = a.order[front].worth
-	}
-	var empty []*rank
-	a.order = slices.DeleteFunc(a.order, func(r *rank) bool {
-		if len(r.waiting) > 0 {
-			return false
-		}
-		if r.listed = r.more; r.more {
-			r.worth, empty = r.chance(), append(empty, r)
-		}
-		return true
-	})
-	slices.SortStableFunc(empty, byWorth)
-	a.order = append(a.order, empty...)
-	for _, r := range empty[:min(len(empty), front/2)] {
-		if r.worth <= bar {
-			break
-		}
-		if a.draw(r); len(r.waiting) == 0 {
-			r.looks++ // where other work has nearly all its paths, it must not stay at the front
-		}
-	}
-}

@@ -2,7 +2,6 @@ package search
 
 import (
 	"math"
-	"slices"
 
 	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/scene"
@@ -28,16 +27,28 @@ func (a *canvass) searching(now route.Time) bool {
 	}
 	if pass := e.pass(now); pass > s.pass {
 		s.pass, s.asked = pass, map[route.Addr]uint8{}
-		for _, y := range e.yields {
-			y.age()
+		for i := range e.yields {
+			e.yields[i].age()
+		}
+		for _, z := range e.zones.list {
+			for i := range z.yields {
+				z.yields[i].age()
+			}
 		}
 	}
 	if a.pass < s.pass {
-		a.pass, a.at, a.zoned, a.sorted, a.unshelved = s.pass, 0, 0, 0, 0
-		a.asked.Clear()
-		for _, r := range a.ranks {
+		a.pass, a.round = s.pass, round{}
+		for k, r := range a.ranks {
 			if r.age(); r.ground < liesBeside {
 				r.waiting, r.drawn, r.more = nil, 0, false
+			}
+			if r.worth = 0; r.looks == 0 && len(r.waiting) == 0 {
+				delete(a.ranks, k)
+			}
+		}
+		for g := liesBeside; g <= liesNearby; g++ {
+			if r := a.ranks[rankKey{class: class{ground: g}}]; r != nil {
+				a.raise(r)
 			}
 		}
 	}
@@ -46,10 +57,11 @@ func (a *canvass) searching(now route.Time) bool {
 
 // lookLanes adds the checks of candidates. The likelier those are, the more of the budget they get.
 func (a *canvass) lookLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
-	best, weight := a.best(now), float64(spend.SurveyWeight)
+	a.keepOrder(now)
+	best, weight := a.best(), float64(spend.SurveyWeight)
 	from := func(least float64) spend.NextTask { return func() (spend.Task, bool) { return a.nextLook(now, least) } }
 	switch {
-	case best == 0 && !a.moreToList():
+	case best == 0 && a.zoned == len(a.e.zones.list):
 		return lanes
 	case best < worthLooking:
 		return append(lanes, a.spareLane(now, spend.RoutesWeight, from(math.SmallestNonzeroFloat64)))
@@ -59,35 +71,37 @@ func (a *canvass) lookLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	return append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSurveys(now, a.e.Young(now) || best >= promising, a.e.p.spend.Foresee(now, &a.e.lookEnds, from(worthLooking)))})
 }
 
-// moreToList reports whether more candidates are to come.
-func (a *canvass) moreToList() bool {
-	return a.at < len(a.e.MovedDests()) || a.zoned < len(a.e.zones.list) || len(a.shelved) > 0 || slices.ContainsFunc(a.order, func(r *rank) bool { return r.zone != nil })
-}
-
 // nextLook checks a path of the first rank, unless that is worth too little.
 func (a *canvass) nextLook(now route.Time, least float64) (spend.Task, bool) {
+	const mostSteps, listingSteps = 256, 8
 	e, p, v := a.e, a.e.p, a.v
-	var buf [route.MaxHops + 1]route.Addr
-	for refused, steps := 0, 0; refused < spend.Refusals && steps < 256 && len(a.order) > 0 && a.order[0].worth >= least && e.throttle.Open(now, p.spend.EvenRate()); steps++ {
-		from := a.order[0]
+	for refused, steps := 0, 0; refused < spend.Refusals && steps < mostSteps && a.best() >= least && e.throttle.Open(now, p.spend.EvenRate()); steps++ {
+		from := a.order[0].rank
+		if from == nil || len(from.waiting) == 0 {
+			a.list()
+			steps += listingSteps
+			continue
+		}
 		next := term.Pop(&from.waiting)
 		d, ttl := next.spell()
-		r, _ := v.Routes.Route(d, buf[:0])
+		if a.strays.seen.Contains(uint32(d)) || !a.Open(d) {
+			continue
+		}
+		r := a.route(d)
 		if from.zone != nil {
 			_, ttl = from.zone.aim(r)
 			next = lookAt(d, max(ttl, 1))
 		}
 		ttl = min(ttl, len(r.Hops))
 		switch {
-		case !r.At(ttl).Answers() || a.asked.Contains(uint32(next)) || a.strays.seen.Contains(uint32(d)) || !a.Open(d) || v.Forks().Varies(r, ttl) || !v.Wanted(d):
-			a.demote(from.rate())
+		case !r.At(ttl).Answers() || a.asked.Contains(uint32(next)) || v.Forks().Varies(r, ttl) || !v.Wanted(d):
 		case v.IsBusy(d) || !p.spend.Book(now, pace.Idle, p.spend.EvenRate()/2, r.At(ttl)):
 			from.waiting, refused = append(from.waiting, next), refused+1
-			a.demote(from.worth / 2)
+			a.rest()
 		default:
 			e.throttle.Admit(now, p.spend.EvenRate())
 			a.asked.Add(uint32(next))
-			was, hit := r.Clone(), from.look()
+			was, hit := r.Clone(), a.countLook(from)
 			from.underWay++
 			a.demote(from.rate())
 			return spend.CheckTask(d, spend.Onward(r, ttl), probe.Reach, func(now route.Time, f *shard.Finding) {

@@ -1,10 +1,6 @@
 package search
 
 import (
-	"cmp"
-	"slices"
-	"time"
-
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
@@ -116,40 +112,50 @@ type rank struct {
 	more  bool
 	// underWay counts its checks that have had no result yet.
 	underWay int
-	// worth is its place in the order, as last worked out, and listed says that it is in that.
-	worth  float64
-	listed bool
+	// worth is its place in the order, as last worked out, or zero if it has none.
+	worth float64
 }
 
 func (r *rank) rate() float64 {
 	switch {
-	case len(r.waiting) == 0:
-		return 0
-	case r.zone == nil && r.ground < liesBeside && r.chance() < worthLooking: // it crosses no zone
+	case len(r.waiting) == 0 && !r.more:
 		return 0
 	case r.ground >= liesBeside: // one hit there finds a whole site
 		return r.prior()
 	}
-	return r.chance()
-}
-
-// peekYield returns the shard's count for a key, or a new one.
-func (e *Search) peekYield(k rankKey) *yield {
-	switch y := e.yields[k]; {
-	case y != nil:
-		return y
-	case k.zone == nil:
-		return &yield{share: k.prior()}
+	chance := r.chance()
+	if r.zone == nil && chance < worthLooking {
+		return 0
 	}
-	return &yield{above: e.peekYield(rankKey{class: k.class}), share: float64(k.crossed) / float64(len(k.zone.hops))}
+	return chance
 }
 
-// yieldOf keeps it too.
+// classYield is the shard's count for a class. least is the lowest that its chance has been since the ranks were last all rated.
+type classYield struct {
+	yield
+	least float64
+}
+
+// yieldOf returns the shard's count for a key.
 func (e *Search) yieldOf(k rankKey) *yield {
-	for _, k := range [...]rankKey{{class: k.class}, k} {
-		e.yields[k] = e.peekYield(k)
+	if k.zone != nil {
+		return &k.zone.yieldsOf(k.kin)[k.crossed-1]
 	}
-	return e.yields[k]
+	return &e.classYield(k.class).yield
+}
+
+func (e *Search) classYield(c class) *classYield {
+	i := int(c.ground)
+	for _, yes := range [...]bool{c.whole, c.kin, c.stray} {
+		if i *= 2; yes {
+			i++
+		}
+	}
+	y := &e.yields[i]
+	if y.share == 0 {
+		y.share, y.least = c.prior(), c.prior()
+	}
+	return y
 }
 
 // mostWaiting seconds of a vantage point's budget are listed in one rank.
@@ -173,14 +179,8 @@ func (a *canvass) enlist(r *rank, d routeset.Dest, ttl int) {
 	if ttl == 0 || len(r.waiting) > mostWaiting*a.v.Budget() || a.asked.Contains(uint32(lookAt(d, ttl))) {
 		return
 	}
-	r.waiting = append(r.waiting, lookAt(d, ttl))
-	a.queue(r)
-}
-
-// queue puts a rank in the order.
-func (a *canvass) queue(r *rank) {
-	if !r.listed {
-		a.order, r.listed = append(a.order, r), true
+	if r.waiting = append(r.waiting, lookAt(d, ttl)); r.worth == 0 {
+		a.raise(r)
 	}
 }
 
@@ -193,63 +193,4 @@ func lookAt(d routeset.Dest, ttl int) look {
 
 func (l look) spell() (routeset.Dest, int) {
 	return routeset.Dest(l / route.MaxHops), int(l%route.MaxHops) + 1
-}
-
-func byWorth(x, y *rank) int { return cmp.Compare(y.worth, x.worth) }
-
-// sortEvery is about the time from an order to its result.
-const sortEvery = 300 * time.Millisecond
-
-// A large event has a thousand ranks at each vantage point. Those far from the front are rated only once in shelfLife.
-const shelfLife = 10 * sortEvery
-
-// shelve takes the zones' ranks out of the order, but for the first few that have paths waiting and the first few that have none.
-func (a *canvass) shelve() {
-	full, empty := 0, 0
-	a.order = slices.DeleteFunc(a.order, func(r *rank) bool {
-		place := &full
-		if len(r.waiting) == 0 {
-			place = &empty
-		}
-		if *place++; r.zone == nil || *place <= 3*front {
-			return false
-		}
-		a.shelved = append(a.shelved, r)
-		return true
-	})
-}
-
-// best returns the chance of the likeliest candidates, after listing some more.
-func (a *canvass) best(now route.Time) float64 {
-	if now.Sub(a.sorted) >= sortEvery {
-		if now.Sub(a.unshelved) >= shelfLife {
-			a.order, a.shelved, a.unshelved = append(a.order, a.shelved...), nil, now
-		}
-		a.listZones()
-		a.refill()
-		a.listOrigins()
-		a.expected = 0
-		for _, r := range a.order {
-			if r.worth = r.rate(); r.worth > promising/3 && r.hits > 0 && r.ground < liesBeside {
-				a.expected += r.worth * float64(len(r.waiting))
-			}
-		}
-		slices.SortStableFunc(a.order, byWorth)
-		a.e.p.Worked(uint64(len(a.order)))
-		a.sorted = now
-		a.shelve()
-	}
-	if len(a.order) == 0 {
-		return 0
-	}
-	return a.order[0].worth
-}
-
-// demote moves the first rank down to where it now belongs. One whose routers are booked up goes last until the next sorting.
-func (a *canvass) demote(worth float64) {
-	r, i := a.order[0], 0
-	for r.worth = worth; i+1 < len(a.order) && a.order[i+1].worth > worth; i++ {
-		a.order[i] = a.order[i+1]
-	}
-	a.order[i] = r
 }

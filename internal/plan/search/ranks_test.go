@@ -17,6 +17,12 @@ func hops(letters string) (all []route.Addr) {
 	return all
 }
 
+func searchBy(letters string) (*Search, *zone) {
+	e, z := &Search{}, &zone{hops: hops(letters)}
+	e.begin(z)
+	return e, z
+}
+
 func TestACandidateIsCheckedWhereItsMoveWouldShow(t *testing.T) {
 	left := &zone{hops: hops("cde"), ground: crossesZone}
 	ways := &zone{hops: hops("be"), ground: crossesEnds, level: true}
@@ -37,7 +43,7 @@ func TestACandidateIsCheckedWhereItsMoveWouldShow(t *testing.T) {
 }
 
 func TestRanksStartFromTheShareCrossedAndFollowTheirChecks(t *testing.T) {
-	e, z := &Search{yields: map[rankKey]*yield{}}, &zone{hops: hops("cde")}
+	e, z := searchBy("cde")
 	one, two, all := e.yieldOf(z.key(1, false)), e.yieldOf(z.key(2, false)), e.yieldOf(z.key(3, false))
 	if one.chance() >= two.chance() || two.chance() >= all.chance() {
 		t.Fatalf("one, two and three hops begin at %v, %v and %v", one.chance(), two.chance(), all.chance())
@@ -53,7 +59,7 @@ func TestRanksStartFromTheShareCrossedAndFollowTheirChecks(t *testing.T) {
 
 // A rank in which one path in four has moved must not be given up after a short run of misses.
 func TestARanksMissesCountOnce(t *testing.T) {
-	e, z := &Search{yields: map[rankKey]*yield{}}, &zone{hops: hops("cd")}
+	e, z := searchBy("cd")
 	own := &yield{above: e.yieldOf(z.key(2, false)), share: 1}
 	for range 20 {
 		own.look()
@@ -65,7 +71,7 @@ func TestARanksMissesCountOnce(t *testing.T) {
 
 // One check in fifty meets a stale import, in any rank.
 func TestARankWhoseHitsAreTakenBackIsGivenUp(t *testing.T) {
-	e, z := &Search{yields: map[rankKey]*yield{}}, &zone{hops: hops("cd")}
+	e, z := searchBy("cd")
 	own := &yield{above: e.yieldOf(z.key(2, false)), share: 1}
 	var hits []func(int)
 	for i := range 200 {

@@ -41,6 +41,9 @@ type Searcher struct {
 	lots *rand.Rand
 	// shuffled is the order in which they draw destinations.
 	shuffled *audit.Order
+	// sorter and hops are room for one zone's paths, and for one route.
+	sorter sorter
+	hops   [route.MaxHops + 1]route.Addr
 }
 
 // New returns one whose audits draw by lots.
@@ -54,8 +57,9 @@ type Search struct {
 	p         *Searcher
 	canvasses []*canvass // by the vantage point's index
 	zones     zones
-	// yields holds what the shard's checks of each rank have found.
-	yields   map[rankKey]*yield
+	// yields holds what the shard's checks of each class have found. upturns counts the times that one's chance has risen by much.
+	yields   [8 * (liesNearby + 1)]classYield
+	upturns  int
 	throttle pace.Throttle
 	// lookEnds and traceEnds learn which routers its looks and its strays' traces end at.
 	lookEnds, traceEnds pace.Forecast
@@ -69,25 +73,35 @@ type canvass struct {
 	*report.Account
 	e *Search
 	v *scene.Vantage
-	// ranks hold its candidates. order has those that are not spent, likeliest first as of sorted, but for those shelved since unshelved.
-	ranks             map[rankKey]*rank
-	order, shelved    []*rank
-	sorted, unshelved route.Time
-	// expected is how many of those in fruitful ranks will differ.
-	expected float64
-	// In its present pass, it has been through at of the survey's origins, and zoned of the zones, and has asked some looks.
-	pass, at, zoned int
-	asked           roaring.Bitmap
-	strays          strays
-	sweep           sweep
+	// ranks hold its candidates. The fruitful have had a hit.
+	ranks    map[rankKey]*rank
+	fruitful []*rank
+	pass     int
+	round
+	strays strays
+	sweep  sweep
 	// auditor is nil until the event is audited.
 	auditor *auditor
+}
+
+// round is one vantage point's progress in a pass.
+type round struct {
+	// order has all that is not spent. It was last kept at ordered, after so many upturns, and some ranks have been resting since.
+	order   order
+	ordered route.Time
+	upturns int
+	resting []*rank
+	// zoned of the zones have had their leads, and two listings each.
+	zoned    int
+	listings []listing
+	origins  origins
+	asked    roaring.Bitmap
 }
 
 // Open begins the search for a report. It cannot speak for some paths that have no route.
 func (p *Searcher) Open(r *report.Report, unrouted int) *Search {
 	e := &Search{Report: r, p: p, audit: auditing{result: ledger.Audit{Shards: 1, Blind: 1, Unrouted: unrouted}}}
-	e.zones, e.yields = newZones(), map[rankKey]*yield{}
+	e.zones = newZones()
 	if l := e.Ledger(); l != nil && l.Audit.Shards > 0 {
 		e.audit.result, e.audit.inherited = l.Audit, l.Audit
 	}
@@ -106,7 +120,7 @@ func (e *Search) canvassOf(a *report.Account) *canvass {
 func (e *Search) AbsorbSearch(from *Search) {
 	if e.zones.known != nil {
 		for _, z := range from.zones.list {
-			e.addZone(z)
+			e.addZone(new(*z))
 		}
 		maps.Copy(e.zones.left, from.zones.left)
 		maps.Copy(e.zones.joined, from.zones.joined)
@@ -117,9 +131,9 @@ func (e *Search) AbsorbSearch(from *Search) {
 
 // EndSurvey lets go of it once the pursuit is over.
 func (e *Search) EndSurvey() {
-	e.survey.asked, e.zones, e.yields = nil, zones{}, map[rankKey]*yield{}
+	e.survey.asked, e.zones = nil, zones{}
 	for _, a := range e.canvasses {
-		a.ranks, a.order, a.shelved, a.asked = nil, nil, nil, roaring.Bitmap{}
+		a.ranks, a.fruitful, a.round = nil, nil, round{}
 		a.strays.hits, a.strays.offered, a.strays.seen = nil, nil, roaring.Bitmap{}
 	}
 }
@@ -130,7 +144,7 @@ func (e *Search) Audit() ledger.Audit { return e.audit.result }
 // Unfound estimates how many of the candidates at no site have moved, and are not reported.
 func (e *Search) Unfound() (paths float64) {
 	for _, a := range e.canvasses {
-		paths += a.strays.share() * (a.expected + float64(len(a.strays.likely)))
+		paths += a.strays.share() * (a.expected() + float64(len(a.strays.likely)))
 	}
 	return paths
 }

@@ -2,10 +2,11 @@ package search
 
 import (
 	"cmp"
+	"iter"
 	"math/bits"
 	"slices"
+	"sort"
 
-	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/routeset"
 )
 
@@ -16,17 +17,22 @@ type span struct {
 	lo, hi routeset.Pos
 	hops   uint64
 	ttl    int
+	// end is how many of its stratum's paths lie before its end.
+	end int
 }
 
 func (s span) crossed() int { return bits.OnesCount64(s.hops) }
 
-// spansOf returns the paths that cross any of some hops, in order, and each once.
-func spansOf(tree *routeset.Tree, hops []route.Addr) (spans []span) {
-	var nodes, open []span
+// sorter has the room to sort one zone's paths.
+type sorter struct{ nodes, spans []span }
+
+// spansOf returns the paths that cross any of some hops, in order, and each once. The result is good until the next.
+func (s *sorter) spansOf(tree *routeset.Tree, hops []routeset.HopID) []span {
+	nodes, spans, open := s.nodes[:0], s.spans[:0], make([]span, 0, 8)
 	for i, hop := range hops {
-		for _, n := range tree.Find(hop) {
+		for _, n := range tree.FindID(hop) {
 			lo, hi := tree.Span(n)
-			nodes = append(nodes, span{lo, hi, 1 << i, tree.Depth(n)})
+			nodes = append(nodes, span{lo: lo, hi: hi, hops: 1 << i, ttl: tree.Depth(n)})
 		}
 	}
 	slices.SortFunc(nodes, func(a, b span) int { return cmp.Or(cmp.Compare(a.lo, b.lo), a.ttl-b.ttl) })
@@ -36,7 +42,7 @@ func spansOf(tree *routeset.Tree, hops []route.Addr) (spans []span) {
 		for ; len(open) > 0; open = open[:len(open)-1] {
 			last := open[len(open)-1]
 			if end := min(last.hi, to); at < end {
-				spans, at = append(spans, span{at, end, last.hops, last.ttl}), end
+				spans, at = append(spans, span{lo: at, hi: end, hops: last.hops, ttl: last.ttl}), end
 			}
 			if last.hi > to {
 				break
@@ -51,45 +57,43 @@ func spansOf(tree *routeset.Tree, hops []route.Addr) (spans []span) {
 		open = append(open, n)
 	}
 	advance(routeset.Pos(tree.Paths()))
+	s.nodes, s.spans = nodes, spans
 	return spans
 }
 
 // spanAt returns the one that has a path, or an empty one.
 func spanAt(spans []span, pos routeset.Pos) span {
-	if i, _ := slices.BinarySearchFunc(spans, pos+1, func(s span, pos routeset.Pos) int { return cmp.Compare(s.lo, pos) }); i > 0 && pos < spans[i-1].hi {
+	if i := sort.Search(len(spans), func(i int) bool { return spans[i].lo > pos }); i > 0 && pos < spans[i-1].hi {
 		return spans[i-1]
 	}
 	return span{}
 }
 
 // stratum is the paths that cross just the same hops. Each is drawn from alike, or a busy hop would hide a small one.
-type stratum struct {
-	spans []span
-	// ends holds how many paths lie before the end of each.
-	ends []int
-}
+type stratum []span
 
-func strataOf(spans []span) (strata []stratum) {
-	for _, s := range spans {
-		i := slices.IndexFunc(strata, func(t stratum) bool { return t.spans[0].hops == s.hops })
-		if i < 0 {
-			i, strata = len(strata), append(strata, stratum{})
+// strataOf reorders some spans.
+func strataOf(spans []span) iter.Seq[stratum] {
+	return func(yield func(stratum) bool) {
+		slices.SortFunc(spans, func(a, b span) int { return cmp.Or(cmp.Compare(a.hops, b.hops), cmp.Compare(a.lo, b.lo)) })
+		for len(spans) > 0 {
+			n, paths := 0, 0
+			for ; n < len(spans) && spans[n].hops == spans[0].hops; n++ {
+				paths += int(spans[n].hi - spans[n].lo)
+				spans[n].end = paths
+			}
+			if !yield(spans[:n]) {
+				return
+			}
+			spans = spans[n:]
 		}
-		t := &strata[i]
-		t.spans, t.ends = append(t.spans, s), append(t.ends, t.paths()+int(s.hi-s.lo))
 	}
-	return strata
 }
 
-func (t stratum) paths() int {
-	if len(t.ends) == 0 {
-		return 0
-	}
-	return t.ends[len(t.ends)-1]
-}
+func (t stratum) paths() int { return t[len(t)-1].end }
 
 // nth returns the position of one of its paths, and the TTL of its last hop in the zone.
 func (t stratum) nth(n int) (routeset.Pos, int) {
-	i, _ := slices.BinarySearch(t.ends, n+1)
-	return t.spans[i].hi - routeset.Pos(t.ends[i]-n), t.spans[i].ttl
+	s := &t[sort.Search(len(t), func(i int) bool { return t[i].end > n })]
+	return s.hi - routeset.Pos(s.end-n), s.ttl
 }

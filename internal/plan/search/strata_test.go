@@ -3,6 +3,7 @@ package search
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -22,8 +23,8 @@ func TestPositionsTellWhatRoutesDoOfAZone(t *testing.T) {
 	}
 	set.Refreeze()
 	z, tree := &zone{hops: hops("bce"), ground: crossesZone}, set.Tree()
-	spans, drawn := spansOf(tree, z.hops), map[routeset.Pos]int{}
-	for _, stratum := range strataOf(spans) {
+	spans, drawn := new(sorter).spansOf(tree, z.numbered(table)), map[routeset.Pos]int{}
+	for stratum := range strataOf(slices.Clone(spans)) {
 		for n := range stratum.paths() {
 			pos, ttl := stratum.nth(n)
 			drawn[pos] += ttl

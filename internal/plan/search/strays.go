@@ -100,7 +100,6 @@ func (a *canvass) keepMismatches(now route.Time) {
 	if e.Background || e.Opened == 0 || now.Sub(s.read) < patience {
 		return
 	}
-	var buf [route.MaxHops + 1]route.Addr
 	unseen := roaring.AndNot(a.v.Contradicted(), a.Reported())
 	unseen.AndNot(&s.seen)
 	read := 0
@@ -116,8 +115,11 @@ func (a *canvass) keepMismatches(now route.Time) {
 			return // the next call for orders goes on
 		}
 		s.seen.Add(uint32(d))
-		r, _ := a.v.Routes.Route(d, buf[:0])
-		if ttl := min(doubt.TTL, len(r.Hops)); doubt.At > e.Began.Add(-term.EarlySign) && doubt.Hop.Answers() && !a.v.Forks().Explain(r, ttl, doubt.Hop) {
+		if doubt.At <= e.Began.Add(-term.EarlySign) || !doubt.Hop.Answers() {
+			continue
+		}
+		r := a.route(d)
+		if ttl := min(doubt.TTL, len(r.Hops)); !a.v.Forks().Explain(r, ttl, doubt.Hop) {
 			a.keep(d, r, ttl, doubt.Hop)
 		}
 	}

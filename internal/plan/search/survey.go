@@ -39,33 +39,60 @@ func (e *Search) pass(now route.Time) int {
 	return n
 }
 
-// listOrigins lists the candidates of a few more origins, slowly if many wait and no fruitful rank is short of them.
-func (a *canvass) listOrigins() {
-	waiting, wanted := 0, false
-	for g := crossesKey; g < liesBeside && a.at < len(a.e.MovedDests()); g++ {
-		if r := a.ranks[rankKey{class: class{ground: g}}]; r != nil {
-			waiting, wanted = waiting+len(r.waiting), wanted || len(r.waiting) < a.v.Budget() && r.chance() >= worthLooking
+// origins is how far one vantage point's pass has got with the moved origins.
+type origins struct {
+	// It has been through at of them, and has read so many routes. found counts the candidates on each ground.
+	at, routes int
+	found      [liesBeside]int
+	// worth is their place in the order.
+	worth float64
+}
+
+// rateOrigins returns the best chance of the ranks that wait for more of them. Where few routes are a rank's, that must be higher.
+func (a *canvass) rateOrigins() (worth float64) {
+	const routesPerLook = 32
+	o := &a.origins
+	for g := crossesKey; g < liesBeside && o.at < len(a.e.MovedDests()); g++ {
+		k := rankKey{class: class{ground: g}}
+		chance := a.e.yieldOf(k).chance()
+		if r := a.ranks[k]; r != nil && len(r.waiting) > 0 || g == crossesAS && a.e.Wide() {
+			continue
+		} else if r != nil {
+			chance = r.chance()
+		}
+		if chance *= min(routesPerLook*float64(o.found[g]+1)/float64(o.routes+1), 1); chance >= worthLooking {
+			worth = max(worth, chance)
 		}
 	}
-	atOnce := a.v.Budget()/4 + 16
-	if waiting > a.v.Budget() && !wanted {
-		atOnce = 1
+	return worth
+}
+
+// uncombed estimates how many of a rank's candidates lead to the origins that are still to come.
+func (a *canvass) uncombed(r *rank) float64 {
+	if o := &a.origins; r.zone == nil && o.at > 0 {
+		return float64(o.found[r.ground]*max(len(a.e.MovedDests())-o.at, 0)) / float64(o.at)
 	}
-	for n := 0; a.at < len(a.e.MovedDests()) && n < atOnce; a.at, n = a.at+1, n+1 {
-		a.comb(a.e.MovedDests()[a.at])
+	return 0
+}
+
+// listOrigins lists the candidates of a few more.
+func (a *canvass) listOrigins() {
+	const atOnce = 8
+	var known hopsKnown
+	for o, n := &a.origins, 0; o.at < len(a.e.MovedDests()) && n < atOnce; o.at, n = o.at+1, n+1 {
+		a.comb(a.e.MovedDests()[o.at], &known)
 	}
 }
 
 // comb lists the looks at one origin: one for each class that crosses a hop which paths have left, two for each that does not,
 // and a few at each hop near a narrow event.
-func (a *canvass) comb(entry routeset.Dest) {
+func (a *canvass) comb(entry routeset.Dest, known *hopsKnown) {
 	e, p := a.e, a.e.p
 	type likes struct {
 		alike routeset.Dest
 		hop   route.Addr
 	}
-	var buf [route.MaxHops + 1]route.Addr
-	var seen []likes
+	seen := make([]likes, 0, 16)
 	first := func(s likes) bool {
 		n := len(seen)
 		if !slices.Contains(seen, s) {
@@ -90,9 +117,13 @@ func (a *canvass) comb(entry routeset.Dest) {
 		} else if n <= fewRoutes && slices.ContainsFunc(seen, func(s likes) bool { return s.alike == alike }) {
 			continue
 		}
-		r, _ := a.v.Routes.Route(d, buf[:0])
-		ask := func(g ground, ttl int) { a.enlist(a.rankFor(rankKey{class: class{ground: g}}), d, ttl) }
-		switch g, ttl := e.originGround(d, r); {
+		r := a.route(d)
+		a.origins.routes++
+		ask := func(g ground, ttl int) {
+			a.origins.found[g]++
+			a.enlist(a.rankFor(rankKey{class: class{ground: g}}), d, ttl)
+		}
+		switch g, ttl := e.originGround(d, r, known); {
 		case g == sharesOrigin && first(likes{alike: alike}):
 			// A change between ASes takes in the middle of a route, and most change its length.
 			if ask(g, ttl); !e.Dark && (!single || i < 0) {
@@ -111,13 +142,35 @@ func (a *canvass) comb(entry routeset.Dest) {
 	p.Worked(uint64(10 * n))
 }
 
+// hopsKnown remembers what was looked up at each TTL. The routes from one vantage point to one origin share most of their hops.
+type hopsKnown [route.MaxHops + 1]struct {
+	hop route.Addr
+	as  route.ASN
+	// left says that the event's paths have left it.
+	left, hasAS, hasLeft bool
+}
+
+func (k *hopsKnown) read(r route.Route) {
+	for i, hop := range r.Hops {
+		if k[i].hop != hop {
+			k[i].hop, k[i].hasAS, k[i].hasLeft = hop, false, false
+		}
+	}
+}
+
 // originGround says how a route to a moved origin is a candidate, and at which TTL it is checked.
-func (e *Search) originGround(d routeset.Dest, r route.Route) (ground, int) {
-	if ttl := e.keyTTL(d, r); ttl > 0 {
+func (e *Search) originGround(d routeset.Dest, r route.Route, known *hopsKnown) (ground, int) {
+	known.read(r)
+	if ttl := e.keyTTL(d, r, known); ttl > 0 {
 		return crossesKey, ttl
 	}
-	for i, hop := range slices.Backward(r.Hops) {
-		if !e.Dark && (e.zones.left[hop] || e.TimesLeft(hop) > e.TimesJoined(hop)) {
+	for i := len(r.Hops) - 1; i >= 0 && !e.Dark; i-- {
+		k := &known[i]
+		if !k.hasLeft {
+			left := e.TimesLeft(k.hop)
+			k.left, k.hasLeft = e.zones.left[k.hop] || left > 0 && left > e.TimesJoined(k.hop), true
+		}
+		if k.left {
 			return crossesLeft, i + 1
 		}
 	}
@@ -125,11 +178,21 @@ func (e *Search) originGround(d routeset.Dest, r route.Route) (ground, int) {
 }
 
 // keyTTL returns a TTL at which a route would show that it has left one of the event's keys, or zero.
-func (e *Search) keyTTL(d routeset.Dest, r route.Route) int {
-	p := e.p
-	for _, k := range slices.Backward(e.Keys()) {
-		if !k.Mark.Joined && k.Admits(p.Table.Addr(d), p.Atlas.Class(d).Origin) {
-			if ttl := k.Mark.Crossing(r, p.Atlas.AS); ttl > 0 {
+func (e *Search) keyTTL(d routeset.Dest, r route.Route, known *hopsKnown) int {
+	p, keys, at := e.p, e.Keys(), 0
+	dest, origin := p.Table.Addr(d), p.Atlas.Class(d).Origin
+	asOf := func(hop route.Addr) route.ASN {
+		for known[at].hop != hop { // it is asked of the hops in turn
+			at = (at + 1) % len(r.Hops)
+		}
+		if k := &known[at]; !k.hasAS {
+			k.as, k.hasAS = p.Atlas.AS(hop), true
+		}
+		return known[at].as
+	}
+	for i := len(keys) - 1; i >= 0; i-- {
+		if k := &keys[i]; !k.Mark.Joined && k.Admits(dest, origin) {
+			if ttl := k.Mark.Crossing(r, asOf); ttl > 0 {
 				return ttl
 			}
 		}

@@ -70,7 +70,7 @@ func (a *canvass) bestKey(d routeset.Dest, r route.Route) (best rankKey, ttl int
 		}
 	}
 	if e.MovedOrigin(d) && !a.Covers(d) {
-		g, at := e.originGround(d, r)
+		g, at := e.originGround(d, r, new(hopsKnown))
 		consider(rankKey{class: class{ground: g}}, at)
 	}
 	return best, ttl, ok
@@ -81,7 +81,7 @@ func (a *canvass) rankOf(k rankKey) *rank {
 	if r := a.ranks[k]; r != nil {
 		return r
 	}
-	return &rank{rankKey: k, yield: yield{above: a.e.peekYield(k), share: 1}}
+	return &rank{rankKey: k, yield: yield{above: a.e.yieldOf(k), share: 1}}
 }
 
 // placeOf returns where a key's rank stands among the vantage point's, and how many those are.

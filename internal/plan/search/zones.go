@@ -24,6 +24,41 @@ type zone struct {
 	repeat bool
 	// level says that both ways are equally long, as those of an equal-cost set are.
 	level bool
+	// index is its place among the event's, and ids are the numbers of its hops.
+	index int
+	ids   []routeset.HopID
+	// yields holds what the shard's checks have found of the paths that cross one of its hops, two, and so on. Then come its origin's.
+	yields []yield
+}
+
+func (z *zone) yieldsOf(kin bool) []yield {
+	if kin {
+		return z.yields[len(z.hops):]
+	}
+	return z.yields[:len(z.hops)]
+}
+
+// numbered returns its ids. A hop that no route has crossed may get one later.
+func (z *zone) numbered(table *routeset.Table) []routeset.HopID {
+	if z.ids == nil {
+		z.ids = make([]routeset.HopID, len(z.hops))
+	}
+	for i, id := range z.ids {
+		if id == 0 {
+			z.ids[i], _ = table.HopID(z.hops[i])
+		}
+	}
+	return z.ids
+}
+
+// begin gives a zone its own yields.
+func (e *Search) begin(z *zone) {
+	z.yields = nil
+	for _, kin := range []bool{false, true} {
+		for crossed := 1; crossed <= len(z.hops) && (z.stray || !kin); crossed++ {
+			z.yields = append(z.yields, yield{above: e.yieldOf(rankKey{class: z.key(crossed, kin).class}), share: float64(crossed) / float64(len(z.hops))})
+		}
+	}
 }
 
 // zones are all that an event is searched by.
@@ -125,7 +160,8 @@ func (e *Search) addZone(z *zone) bool {
 	if all.known[own] {
 		return false
 	}
-	z.repeat, all.list = all.known[shape], append(all.list, z)
+	e.begin(z)
+	z.repeat, z.index, all.list = all.known[shape], len(all.list), append(all.list, z)
 	if all.known[shape], all.known[own] = true, true; !z.stray {
 		all.atSites++
 	}
