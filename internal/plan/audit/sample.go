@@ -28,10 +28,11 @@ type Sample struct {
 	order *Order
 	// The stretch runs from tail to head, and its newer part from mark. They count on past the order's end.
 	tail, mark, head int
-	// hops counts those of the scope that candidates has the paths of. open leaves out the reported ones.
-	hops       int
-	candidates roaring.Bitmap
-	open       roaring.Bitmap
+	// The candidates are the paths through so many of the scope's hops, and to so many of its destinations.
+	hops  int
+	dests uint64
+	// open are those that were tracked and not reported at the last review, and closed the rest.
+	open, closed roaring.Bitmap
 	// ahead holds the places of the open paths from head to scouted, and perhaps of some that have since been reported.
 	ahead   []int
 	scouted int
@@ -56,24 +57,31 @@ func (s *Sample) Widen(scope *Scope, through func(route.Addr) *roaring.Bitmap) b
 	if s.hops == len(scope.hops) {
 		return false
 	}
-	s.candidates.Or(through(scope.hops[s.hops]))
+	paths := through(scope.hops[s.hops])
+	paths.AndNot(&s.open)
+	s.closed.Or(paths)
 	s.hops++
 	return true
 }
 
 // Review takes in which paths are now tracked and reported, and returns what the sample shows of the rest.
 func (s *Sample) Review(scope *Scope, tracked, reported *roaring.Bitmap) ledger.Audit {
-	// Few paths open or close between two reviews, so open is not made anew.
-	if s.open.AndCardinality(tracked) < s.open.GetCardinality() {
-		s.open.And(tracked)
+	if dests := scope.dests.GetCardinality(); dests > s.dests {
+		s.dests = dests
+		s.closed.Or(roaring.AndNot(&scope.dests, &s.open))
 	}
-	opened := roaring.AndNot(&s.candidates, &s.open)
-	opened.Or(roaring.AndNot(&scope.dests, &s.open))
-	opened.And(tracked)
-	a := ledger.Audit{Candidates: int(s.open.GetCardinality() + opened.GetCardinality()), Misses: int(s.seen[Moved].GetCardinality())}
-	s.open.AndNot(reported)
+	// Few paths open or close between two reviews, so neither set is made anew.
+	if s.open.Intersects(reported) {
+		s.close(roaring.And(&s.open, reported))
+	}
+	if s.open.AndCardinality(tracked) < s.open.GetCardinality() {
+		s.close(roaring.AndNot(&s.open, tracked))
+	}
 	var due roaring.Bitmap
-	if opened.AndNot(reported); !opened.IsEmpty() {
+	if s.closed.AndCardinality(reported) < s.closed.GetCardinality() {
+		opened := roaring.AndNot(&s.closed, reported)
+		opened.And(tracked)
+		s.closed.AndNot(opened)
 		s.open.Or(opened)
 		s.ahead, s.scouted = s.ahead[:0], s.head
 		for at := range s.order.within(opened, s.tail, s.head) {
@@ -82,6 +90,7 @@ func (s *Sample) Review(scope *Scope, tracked, reported *roaring.Bitmap) ledger.
 			}
 		}
 	}
+	a := ledger.Audit{Candidates: int(s.open.GetCardinality() + s.closed.AndCardinality(tracked)), Misses: int(s.seen[Moved].GetCardinality())}
 	a.Open, a.InPlace, a.Moved = int(s.open.GetCardinality()), int(s.open.AndCardinality(&s.seen[InPlace])), int(s.open.AndCardinality(&s.seen[Moved]))
 	s.answered = 1
 	if drawn := s.open.AndCardinality(&s.given); drawn > 0 {
@@ -97,6 +106,11 @@ func (s *Sample) Review(scope *Scope, tracked, reported *roaring.Bitmap) ledger.
 	}
 	s.queue = slices.AppendSeq(s.queue, routeset.Dests(&due))
 	return a
+}
+
+func (s *Sample) close(paths *roaring.Bitmap) {
+	s.closed.Or(paths)
+	s.open.AndNot(paths)
 }
 
 // chanceOf returns that with which a path has been looked at, on a stretch of some length.

@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"slices"
-
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"changewatch.dev/changewatch/internal/route"
@@ -75,20 +73,29 @@ func (s *Scope) Absorb(o *Scope) {
 // Aims returns the TTLs that must all be in place for a candidate to have stayed. They are those of its hops that paths have left
 // or, if it has none, of those near the change. Last comes its end, where any change of length shows, and any cut.
 func (s *Scope) Aims(r route.Route, near func(route.Addr) bool) (ttls []int) {
-	suspect := func(hop route.Addr) bool { _, left := s.left[hop]; return left }
-	if !slices.ContainsFunc(r.Hops, suspect) {
-		suspect = near
-	}
 	end := len(r.Hops)
 	if r.Stop == route.Reached && r.At(end-1).Answers() { // the destination answers on a shorter route too
 		end--
 	}
-	for i, hop := range r.Hops {
-		if hop.Answers() && (suspect(hop) || i+1 == end) {
-			ttls = append(ttls, i+1)
+	for _, suspect := range [...]func(route.Addr) bool{s.hasLeft, near} {
+		found := false
+		ttls = ttls[:0]
+		for i, hop := range r.Hops {
+			is := suspect(hop)
+			if found = found || is; hop.Answers() && (is || i+1 == end) {
+				ttls = append(ttls, i+1)
+			}
+		}
+		if found {
+			break
 		}
 	}
 	return ttls
+}
+
+func (s *Scope) hasLeft(hop route.Addr) bool {
+	_, left := s.left[hop]
+	return left
 }
 
 // Likeness says how many of the scope's zones have one of some hops.

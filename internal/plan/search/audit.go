@@ -29,6 +29,8 @@ type auditing struct {
 	// inherited is an earlier leader's result.
 	inherited     ledger.Audit
 	review, renew route.Time
+	// enough is the chance that the samples are to reach.
+	enough float64
 }
 
 // ReviewAudit brings the samples and the result up to date.
@@ -38,6 +40,7 @@ func (e *Search) ReviewAudit(now route.Time) {
 		return
 	}
 	e.tellOrigins()
+	u.enough = audit.Enough(e.Size())
 	renew := now >= u.renew
 	for u.renew = max(u.renew, e.Began.Add(auditFrom)); u.renew <= now; {
 		u.renew = u.renew.Add(u.renew.Sub(e.Began))

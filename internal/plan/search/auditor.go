@@ -43,27 +43,36 @@ func (a *auditor) next(now route.Time, chance float64) (spend.Task, bool) {
 		if !ok {
 			break
 		}
-		r := v.Believed(d, nil)
-		aims := a.aims(r)
-		switch {
-		case a.reported.Contains(uint32(d)) || len(r.Hops) == 0:
-			a.Record(d, audit.NoAnswer)
-		case v.Claimed(d) > 0 && a.scope.Left(a.before(d).Hops) == audit.Typical:
-			a.Record(d, audit.Moved) // another event has it, and no probe can tell whose it is
-		case v.Claimed(d) > 0:
-			a.Record(d, audit.InPlace)
-		case a.judge(now, d, a.before(d), r, true) == audit.Moved:
-			a.Record(d, audit.Moved)
+		r := v.Believed(d, a.p.hops[:0])
+		if outcome, ok := a.unprobed(now, d, r); ok {
+			a.Record(d, outcome)
+			continue
+		}
+		switch aims := a.aims(r); {
 		case len(aims) == 0 || !v.Wanted(d):
 			a.Record(d, audit.NoAnswer)
 		case !v.IsBusy(d) && a.book(now, r, aims):
-			return a.check(d, r, aims), true
+			return a.check(d, r.Clone(), aims), true
 		default:
 			a.PutBack(d)
 			refused++
 		}
 	}
 	return spend.Task{}, false
+}
+
+// unprobed returns the outcome for a path that needs no probe.
+func (a *auditor) unprobed(now route.Time, d routeset.Dest, r route.Route) (audit.Outcome, bool) {
+	switch {
+	case a.reported.Contains(uint32(d)) || len(r.Hops) == 0:
+		return audit.NoAnswer, true
+	case a.v.Claimed(d) == 0:
+		before := a.before(d)
+		return audit.Moved, !before.Equal(r) && a.judge(now, d, before, r, true) == audit.Moved
+	case a.scope.Left(a.before(d).Hops) == audit.Typical:
+		return audit.Moved, true // another event has it, and no probe can tell whose it is
+	}
+	return audit.InPlace, true
 }
 
 // aims leaves out the TTLs at which a balancer may answer with either of its ways, if there are others.
@@ -76,9 +85,9 @@ func (a *auditor) aims(r route.Route) []int {
 }
 
 func (a *auditor) book(now route.Time, r route.Route, aims []int) bool {
-	hops := make([]route.Addr, len(aims))
-	for i, ttl := range aims {
-		hops[i] = r.At(ttl)
+	hops := make([]route.Addr, 0, 8)
+	for _, ttl := range aims {
+		hops = append(hops, r.At(ttl))
 	}
 	return a.p.spend.Book(now, pace.Idle, a.p.spend.EvenRate(), hops...)
 }

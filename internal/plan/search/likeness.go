@@ -12,13 +12,13 @@ import (
 // Resembles reports whether a lasting change, which none of the event's sites has, is like those that they do have.
 func (e *Search) Resembles(c *scene.Change) bool {
 	return e.zones.known != nil && !e.Background && !e.Cuts() && !c.New.Stop.Broken() &&
-		slices.ContainsFunc(c.Zones, func(z route.Zone) bool { return !wavers(c, z) && (e.followsOrigin(c, z) || e.shiftsInside(c, z)) })
+		slices.ContainsFunc(c.Zones, func(z route.Zone) bool { return (e.followsOrigin(c, z) || e.shiftsInside(c, z)) && !wavers(c, z) })
 }
 
 // wavers reports whether a zone may be a per-packet balancer's, though one burst of checks found it steady: it has a hop of
 // a known one, or the path has only gone back to the way that it had before.
 func wavers(c *scene.Change, z route.Zone) bool {
-	return c.MayBeFork(z) && (slices.ContainsFunc(slices.Concat(z.Old, z.New), c.V.Forks().Has) || c.V.Retraces(c.Stored, term.Remembered))
+	return c.MayBeFork(z) && (slices.ContainsFunc(z.Old, c.V.Forks().Has) || slices.ContainsFunc(z.New, c.V.Forks().Has) || c.V.Retraces(c.Stored, term.Remembered))
 }
 
 // followsOrigin reports whether a path to a moved origin has gone the way of the others. An AS whose neighbour's route has
@@ -34,7 +34,7 @@ func (e *Search) followsOrigin(c *scene.Change, z route.Zone) bool {
 // shiftsInside reports whether a path has taken another way through the AS that the event lies in. One link's cost changes
 // the equal-cost sets of routers all over it. A stale import looks the same, but few like routes ever went its old way.
 func (e *Search) shiftsInside(c *scene.Change, z route.Zone) bool {
-	if e.BetweenASes() || !e.p.evidence.Diamond(z) || !e.Near(z.Join) && !e.Near(z.Branch) {
+	if e.BetweenASes() || !e.Near(z.Join) && !e.Near(z.Branch) || !e.p.evidence.Diamond(z) {
 		return false
 	}
 	if !c.Imported || (e.onRouter(z.Branch) || slices.ContainsFunc(z.Old, e.onRouter)) && !c.Uncorroborated(z) {

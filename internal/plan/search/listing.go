@@ -48,7 +48,7 @@ func (a *canvass) admitZones() {
 			continue
 		}
 		for i, id := range z.numbered(p.Table) {
-			if hop := z.hops[i]; (len(routes.Tree().FindID(id)) > 0 || routes.Count(hop) > 0) && !a.covers(z, hop) {
+			if (len(routes.Tree().FindID(id)) > 0 || routes.CountOverlaid(id) > 0) && !a.covers(z, z.hops[i]) {
 				crossed++
 			}
 		}
@@ -56,8 +56,8 @@ func (a *canvass) admitZones() {
 			a.listing(l).crossed = l.crossed
 			a.admit(place{lead: l})
 		}
-		if p.Worked(1); z.stray && crossed > 0 {
-			admit(lead{z, crossed, true})
+		if p.Worked(1); z.stray && (crossed > 0 || slices.Contains(z.hops, z.dest)) {
+			admit(lead{z, max(crossed, 1), true})
 		}
 		if all && crossed > 0 {
 			admit(lead{z, crossed, false})
@@ -153,18 +153,16 @@ func (a *canvass) draw(r *rank) {
 		}
 	}
 	covered := uint64(0)
-	for i, hop := range z.hops {
-		if a.covers(z, hop) {
+	for i, id := range z.numbered(p.Table) {
+		if a.covers(z, z.hops[i]) {
 			covered |= 1 << i
 			continue
 		}
-		moved := a.v.Routes.ThroughOverlay(hop)
-		for at := range turns(r, from, len(moved)) {
-			a.listByRoute(z, moved[at], false)
+		for at := range turns(r, from, a.v.Routes.CountOverlaid(id)) {
+			a.listByRoute(z, a.v.Routes.NthOverlaid(id, at), false)
 		}
-		p.Worked(uint64(len(moved)) / 8)
 	}
-	spans := p.sorter.spansOf(tree, z.numbered(p.Table))
+	spans := p.sorter.spansOf(tree, z.ids)
 	p.Worked(uint64(len(spans)))
 	begun := make([]*rank, 0, 8)
 	for t := range strataOf(slices.DeleteFunc(spans, func(s span) bool { return s.hops&covered != 0 })) {

@@ -25,8 +25,8 @@ func (a *canvass) searching(now route.Time) bool {
 	if !e.pursued(now) {
 		return false
 	}
-	if pass := e.pass(now); pass > s.pass {
-		s.pass, s.asked = pass, map[route.Addr]uint8{}
+	if s.pass < len(passes) && now.Sub(e.Began) >= passes[s.pass] && e.pass(now) > s.pass {
+		s.pass, s.asked = e.pass(now), map[route.Addr]uint8{}
 		for i := range e.yields {
 			e.yields[i].age()
 		}

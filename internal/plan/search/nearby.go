@@ -91,6 +91,9 @@ func (e *Search) surroundings(n int, far bool) (all []neighbour) {
 	slight := e.Size() / 5000
 	for _, as := range e.ASes() {
 		for _, id := range a.Within(as) {
+			if e.nearby.asked[id] {
+				continue
+			}
 			// A hop that the other shards cross too is checked by a few of them.
 			h := neighbour{id, math.Sqrt(float64(a.Paths(id))) * (0.75 + p.rng.Float64()/2) / float64(min(a.Vantages(id), 3)), 1, liesNearby}
 			if routers[a.Router(id)] || routers[a.Behind(id)] || slices.ContainsFunc(a.Crossing(id), func(b atlas.Border) bool { return slices.Contains(borders, b) }) {
@@ -102,7 +105,7 @@ func (e *Search) surroundings(n int, far bool) (all []neighbour) {
 			if a.Vantages(id) <= 2 && 20*a.Paths(id) > e.Size() {
 				h.looks = looksAtHop
 			}
-			if hop := p.Table.Hop(id); !e.nearby.asked[id] && !e.HasWide(hop) && (h.looks > 1 || p.evidence.Heard(hop) < e.nearby.began) {
+			if hop := p.Table.Hop(id); !e.HasWide(hop) && (h.looks > 1 || p.evidence.Heard(hop) < e.nearby.began) {
 				all = append(all, h)
 			}
 		}

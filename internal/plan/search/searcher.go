@@ -41,6 +41,7 @@ type Searcher struct {
 	lots *rand.Rand
 	// shuffled is the order in which they draw destinations.
 	shuffled *audit.Order
+	loose    []*loose // by the vantage point's index
 	// sorter and hops are room for one zone's paths, and for one route.
 	sorter sorter
 	hops   [route.MaxHops + 1]route.Addr
@@ -166,7 +167,7 @@ func (e *Search) SearchLanes(now route.Time, of *report.Account, lanes []spend.L
 		a.judgeHits(now)
 		lanes = a.lookLanes(now, lanes)
 	}
-	if enough := audit.Enough(a.e.Size()); a.auditor != nil && a.e.Ledger() != nil && a.auditor.wants(enough) {
+	if enough := e.audit.enough; a.auditor != nil && a.auditor.wants(enough) && a.e.Ledger() != nil {
 		next := func() (spend.Task, bool) { return a.auditor.next(now, enough) }
 		lanes = append(lanes, spend.Lane{Weight: spend.AuditWeight, Next: a.v.Rest(now, a.v.ForAudits(now, next))})
 	}

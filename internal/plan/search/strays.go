@@ -24,7 +24,7 @@ type strays struct {
 	// hits count the checks that found some of them, until they are traced. offered are those that have been, in order.
 	hits    map[routeset.Dest]func(by int)
 	offered []hit
-	// read is when the shard's mismatches last were.
+	// read is the reading of loose mismatches that it has been through.
 	read route.Time
 }
 
@@ -93,41 +93,11 @@ func (a *canvass) keep(d routeset.Dest, r route.Route, ttl int, reply route.Addr
 	return true
 }
 
-// keepMismatches goes through those that other work's checks have found, and that nothing has taken up.
-func (a *canvass) keepMismatches(now route.Time) {
-	const patience, atOnce = 3 * time.Second, 64
-	e, s := a.e, &a.strays
-	if e.Background || e.Opened == 0 || now.Sub(s.read) < patience {
-		return
-	}
-	unseen := roaring.AndNot(a.v.Contradicted(), a.Reported())
-	unseen.AndNot(&s.seen)
-	read := 0
-	for d := range routeset.Dests(unseen) {
-		if e.p.Worked(1); !a.Open(d) {
-			continue
-		}
-		doubt, _ := a.v.Doubt(d)
-		if now.Sub(doubt.At) < patience {
-			continue
-		}
-		if read++; read > atOnce {
-			return // the next call for orders goes on
-		}
-		s.seen.Add(uint32(d))
-		if doubt.At <= e.Began.Add(-term.EarlySign) || !doubt.Hop.Answers() {
-			continue
-		}
-		r := a.route(d)
-		if ttl := min(doubt.TTL, len(r.Hops)); !a.v.Forks().Explain(r, ttl, doubt.Hop) {
-			a.keep(d, r, ttl, doubt.Hop)
-		}
-	}
-	s.read = now
-}
-
 // strayLanes adds their traces. One finds a single path, so while samples press it gets no more than its probes are worth.
 func (a *canvass) strayLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
+	if len(a.strays.likely)+len(a.strays.possible) == 0 {
+		return lanes
+	}
 	weight, pressed := spend.SuspectWeight*spend.PerTrace, a.v.IsPressed(now)
 	if next := a.straysOf(now, &a.strays.likely); len(a.strays.likely) > 0 && (pressed || a.e.Background || a.strays.share() < promising) {
 		lanes = append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSuspects(now, next)})
