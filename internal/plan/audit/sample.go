@@ -52,15 +52,17 @@ func NewSample(order *Order, rng *rand.Rand) *Sample {
 	return &Sample{order: order, tail: at, mark: at, head: at}
 }
 
-// Widen takes in the paths through the next hop that the scope has gained. It returns false if there is none.
-func (s *Sample) Widen(scope *Scope, through func(route.Addr) *roaring.Bitmap) bool {
+// Widen takes in the paths through the next few hops that the scope has gained. It returns false if there is none.
+func (s *Sample) Widen(scope *Scope, through func(...route.Addr) *roaring.Bitmap) bool {
+	const atOnce = 32 // they share most of their paths
 	if s.hops == len(scope.hops) {
 		return false
 	}
-	paths := through(scope.hops[s.hops])
+	hops := scope.hops[s.hops:min(s.hops+atOnce, len(scope.hops))]
+	paths := through(hops...)
 	paths.AndNot(&s.open)
 	s.closed.Or(paths)
-	s.hops++
+	s.hops += len(hops)
 	return true
 }
 

@@ -96,8 +96,8 @@ func (e *Search) widenAudit() bool {
 		if a.auditor == nil {
 			a.auditor = &auditor{Sample: audit.NewSample(p.shuffled, p.lots), p: p, v: a.v, scope: e.AuditScope(), reported: a.Reported(), near: e.Near, before: a.OldRoute}
 		}
-		through := func(hop route.Addr) *roaring.Bitmap {
-			paths := a.v.CrossedSince(e.Began, hop)
+		through := func(hops ...route.Addr) *roaring.Bitmap {
+			paths := a.v.CrossedSince(e.Began, hops...)
 			p.Worked(paths.GetCardinality()/8 + 10)
 			return paths
 		}

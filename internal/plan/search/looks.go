@@ -1,8 +1,6 @@
 package search
 
 import (
-	"math"
-
 	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/spend"
@@ -37,17 +35,17 @@ func (a *canvass) searching(now route.Time) bool {
 		}
 	}
 	if a.pass < s.pass {
-		a.pass, a.round = s.pass, round{}
+		a.pass, a.round = s.pass, round{origins: a.origins.next(len(e.MovedDests()))}
 		for k, r := range a.ranks {
 			if r.age(); r.ground < liesBeside {
 				r.waiting, r.drawn, r.more = nil, 0, false
 			}
-			if r.worth = 0; r.looks == 0 && len(r.waiting) == 0 {
+			if r.worth = 0; r.looks == 0 && r.zone != nil {
 				delete(a.ranks, k)
 			}
 		}
-		for g := liesBeside; g <= liesNearby; g++ {
-			if r := a.ranks[rankKey{class: class{ground: g}}]; r != nil {
+		for _, r := range a.plain {
+			if r != nil {
 				a.raise(r)
 			}
 		}
@@ -58,13 +56,13 @@ func (a *canvass) searching(now route.Time) bool {
 // lookLanes adds the checks of candidates. The likelier those are, the more of the budget they get.
 func (a *canvass) lookLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	a.keepOrder(now)
-	best, weight := a.best(), float64(spend.SurveyWeight)
+	best, weight := a.order.first(), float64(spend.SurveyWeight)
 	from := func(least float64) spend.NextTask { return func() (spend.Task, bool) { return a.nextLook(now, least) } }
 	switch {
-	case best == 0 && a.zoned == len(a.e.zones.list):
+	case best < a.least && a.zoned == len(a.e.zones.list):
 		return lanes
 	case best < worthLooking:
-		return append(lanes, a.spareLane(now, spend.RoutesWeight, from(math.SmallestNonzeroFloat64)))
+		return append(lanes, a.spareLane(now, spend.RoutesWeight, from(a.least)))
 	case a.e.Background || a.v.IsPressed(now) && now.Sub(a.e.Began) > term.Converging/4 && best < 2*promising:
 		weight /= 8
 	}

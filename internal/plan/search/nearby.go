@@ -143,7 +143,7 @@ func (e *Search) lookAtHop(id routeset.HopID, g ground) {
 			ttl = route.MaxHops // only the destination's silence counts
 		}
 		if a.Open(d) {
-			a.enlist(a.rankFor(rankKey{class: class{ground: g}}), d, ttl)
+			a.enlist(a.plainRank(g), d, ttl)
 			a.Rouse()
 			return
 		}

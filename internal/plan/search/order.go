@@ -2,6 +2,7 @@ package search
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 	"time"
 
@@ -33,6 +34,14 @@ func (o order) Less(i, j int) bool { return o[i].worth > o[j].worth }
 func (o order) Swap(i, j int)      { o[i], o[j] = o[j], o[i] }
 func (o *order) Push(x any)        { *o = append(*o, x.(place)) }
 func (o *order) Pop() any          { *o = (*o)[:len(*o)-1]; return nil }
+
+// first returns the most that any place is worth.
+func (o order) first() float64 {
+	if len(o) == 0 {
+		return 0
+	}
+	return o[0].worth
+}
 
 // kept returns where the worth of a place's holder is kept. One that has been raised leaves its old place behind, with another.
 func (a *canvass) kept(p *place) *float64 {
@@ -126,7 +135,10 @@ func (a *canvass) keepOrder(now route.Time) {
 	if now.Sub(a.ordered) < beat {
 		return
 	}
-	a.ordered = now
+	a.ordered, a.least, a.origins.routes = now, worthListing, max(a.origins.routes-routesPerBeat, 0)
+	if a.v.Roomy() {
+		a.least = math.SmallestNonzeroFloat64
+	}
 	if a.upturns != a.e.upturns {
 		a.upturns = a.e.upturns
 		for i := range a.order {
@@ -142,6 +154,7 @@ func (a *canvass) keepOrder(now route.Time) {
 	a.resting = a.resting[:0]
 	a.admitZones()
 	a.admit(place{})
+	a.best()
 }
 
 // countLook counts a check of a rank's, and returns what makes a hit of it, or with -1 takes that back.

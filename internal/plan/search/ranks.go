@@ -69,6 +69,8 @@ const (
 	mostGiven = 8
 	// Under worthLooking a rank finds no more than stale imports. From promising on it goes before most other work.
 	worthLooking, promising = 0.01, 0.15
+	// Under worthListing it is not worth even spare probes, unless there are so few paths that those get round them all.
+	worthListing = 0.003
 )
 
 func (y *yield) chance() float64 { return y.chanceWithout(tally{}) }
@@ -172,6 +174,14 @@ func (a *canvass) rankFor(k rankKey) *rank {
 		a.ranks[k] = r
 	}
 	return r
+}
+
+// plainRank returns that of a ground which has no zone.
+func (a *canvass) plainRank(g ground) *rank {
+	if a.plain[g] == nil {
+		a.plain[g] = a.rankFor(rankKey{class: class{ground: g}})
+	}
+	return a.plain[g]
 }
 
 // enlist makes a candidate of a path, to be checked at a TTL. A zone's is aimed anew when its route is read.

@@ -74,8 +74,9 @@ type canvass struct {
 	*report.Account
 	e *Search
 	v *scene.Vantage
-	// ranks hold its candidates. The fruitful have had a hit.
+	// ranks hold its candidates. The plain ones have no zone, and the fruitful have had a hit.
 	ranks    map[rankKey]*rank
+	plain    [liesNearby + 1]*rank
 	fruitful []*rank
 	pass     int
 	round
@@ -92,6 +93,8 @@ type round struct {
 	ordered route.Time
 	upturns int
 	resting []*rank
+	// least is the worth that spare probes go down to.
+	least float64
 	// zoned of the zones have had their leads, and two listings each.
 	zoned    int
 	listings []listing
@@ -134,7 +137,7 @@ func (e *Search) AbsorbSearch(from *Search) {
 func (e *Search) EndSurvey() {
 	e.survey.asked, e.zones = nil, zones{}
 	for _, a := range e.canvasses {
-		a.ranks, a.fruitful, a.round = nil, nil, round{}
+		a.ranks, a.plain, a.fruitful, a.round = nil, [liesNearby + 1]*rank{}, nil, round{}
 		a.strays.hits, a.strays.offered, a.strays.seen = nil, nil, roaring.Bitmap{}
 	}
 }

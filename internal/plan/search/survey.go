@@ -39,28 +39,41 @@ func (e *Search) pass(now route.Time) int {
 	return n
 }
 
-// origins is how far one vantage point's pass has got with the moved origins.
+// origins is how far one vantage point has got with the moved origins.
 type origins struct {
-	// It has been through at of them, and has read so many routes. found counts the candidates on each ground.
-	at, routes int
-	found      [liesBeside]int
+	// It has been through at of them. again says that a pass began meanwhile, so that it starts over afterwards.
+	at    int
+	again bool
+	// routes counts those that it has read, less a few for each beat, combed the origins in all passes, and found their candidates on each ground.
+	routes, combed int
+	found          [liesBeside]int
 	// worth is their place in the order.
 	worth float64
 }
 
+const (
+	// A look at the least chance is worth reading routesPerLook routes, and a likelier one as many more. Most vantage
+	// points have no path by a narrow event's key, and then go on at routesPerBeat.
+	routesPerLook, routesPerBeat = 8, 2
+)
+
+// next returns what the next pass begins with.
+func (o origins) next(moved int) origins {
+	if o.worth, o.again = 0, 0 < o.at && o.at < moved; !o.again {
+		o.at = 0
+	}
+	return o
+}
+
 // rateOrigins returns the best chance of the ranks that wait for more of them. Where few routes are a rank's, that must be higher.
 func (a *canvass) rateOrigins() (worth float64) {
-	const routesPerLook = 32
 	o := &a.origins
 	for g := crossesKey; g < liesBeside && o.at < len(a.e.MovedDests()); g++ {
-		k := rankKey{class: class{ground: g}}
-		chance := a.e.yieldOf(k).chance()
-		if r := a.ranks[k]; r != nil && len(r.waiting) > 0 || g == crossesAS && a.e.Wide() {
+		r := a.plainRank(g)
+		if len(r.waiting) > 0 || g == crossesAS && a.e.Wide() {
 			continue
-		} else if r != nil {
-			chance = r.chance()
 		}
-		if chance *= min(routesPerLook*float64(o.found[g]+1)/float64(o.routes+1), 1); chance >= worthLooking {
+		if chance := r.chance() * min(routesPerLook*float64(o.found[g]+1)/float64(o.routes+1), 1); chance >= worthLooking {
 			worth = max(worth, chance)
 		}
 	}
@@ -69,8 +82,8 @@ func (a *canvass) rateOrigins() (worth float64) {
 
 // uncombed estimates how many of a rank's candidates lead to the origins that are still to come.
 func (a *canvass) uncombed(r *rank) float64 {
-	if o := &a.origins; r.zone == nil && o.at > 0 {
-		return float64(o.found[r.ground]*max(len(a.e.MovedDests())-o.at, 0)) / float64(o.at)
+	if o := &a.origins; r.zone == nil && o.combed > 0 {
+		return float64(o.found[r.ground]*max(len(a.e.MovedDests())-o.at, 0)) / float64(o.combed)
 	}
 	return 0
 }
@@ -79,8 +92,17 @@ func (a *canvass) uncombed(r *rank) float64 {
 func (a *canvass) listOrigins() {
 	const atOnce = 8
 	var known hopsKnown
-	for o, n := &a.origins, 0; o.at < len(a.e.MovedDests()) && n < atOnce; o.at, n = o.at+1, n+1 {
-		a.comb(a.e.MovedDests()[o.at], &known)
+	o, all := &a.origins, a.e.MovedDests()
+	some, wants := all[o.at:min(o.at+atOnce, len(all))], make([]routeset.Want, 0, atOnce)
+	for _, d := range some {
+		wants = append(wants, routeset.Want{Set: a.v.Routes, Dest: d})
+	}
+	routeset.Warm(wants)
+	for _, d := range some {
+		a.comb(d, &known)
+	}
+	if o.at, o.combed = o.at+len(some), o.combed+len(some); o.at == len(all) && o.again {
+		o.at, o.again = 0, false
 	}
 }
 
@@ -121,7 +143,7 @@ func (a *canvass) comb(entry routeset.Dest, known *hopsKnown) {
 		a.origins.routes++
 		ask := func(g ground, ttl int) {
 			a.origins.found[g]++
-			a.enlist(a.rankFor(rankKey{class: class{ground: g}}), d, ttl)
+			a.enlist(a.plainRank(g), d, ttl)
 		}
 		switch g, ttl := e.originGround(d, r, known); {
 		case g == sharesOrigin && first(likes{alike: alike}):

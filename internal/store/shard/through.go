@@ -24,13 +24,15 @@ func (s *State) ThroughAt(vp *VantagePoint, t route.Time, hops ...route.Addr) (*
 	return paths, err
 }
 
-// CrossedSince returns the paths that have crossed a hop at some time since a round began, or may have gone back to it unseen. It reads no row.
+// CrossedSince returns the paths that have crossed any of some hops at some time since a round began, or may have gone back to it unseen. It reads no row.
 // The caller owns the result.
-func (v *VantagePoint) CrossedSince(began route.Time, hop route.Addr) *roaring.Bitmap {
-	paths := v.Routes.Through(hop)
-	for d, c := range v.leaving(hop, func(d routeset.Dest) bool { return paths.Contains(uint32(d)) }) {
-		if slices.ContainsFunc(c[v.firstPossible(d, c, began):], func(g leg) bool { return g.route.Crosses(hop) }) {
-			paths.Add(uint32(d))
+func (v *VantagePoint) CrossedSince(began route.Time, hops ...route.Addr) *roaring.Bitmap {
+	paths := v.Routes.Through(hops...)
+	for _, hop := range hops {
+		for d, c := range v.leaving(hop, func(d routeset.Dest) bool { return paths.Contains(uint32(d)) }) {
+			if slices.ContainsFunc(c[v.firstPossible(d, c, began):], func(g leg) bool { return g.route.Crosses(hop) }) {
+				paths.Add(uint32(d))
+			}
 		}
 	}
 	return paths
