@@ -139,15 +139,7 @@ func (a *canvass) keepOrder(now route.Time) {
 	if a.v.Roomy() {
 		a.least = math.SmallestNonzeroFloat64
 	}
-	if a.upturns != a.e.upturns {
-		a.upturns = a.e.upturns
-		for i := range a.order {
-			a.setWorth(&a.order[i], a.rate(&a.order[i]))
-		}
-		a.order = slices.DeleteFunc(a.order, func(p place) bool { return p.worth == 0 })
-		heap.Init(&a.order)
-		a.e.p.Worked(uint64(len(a.order)))
-	}
+	a.heedUpturns()
 	for _, r := range a.resting {
 		a.raise(r)
 	}
@@ -157,6 +149,20 @@ func (a *canvass) keepOrder(now route.Time) {
 	a.best()
 }
 
+// heedUpturns rates all places, if some class has become much likelier.
+func (a *canvass) heedUpturns() {
+	if a.upturns == a.e.upturns {
+		return
+	}
+	a.upturns = a.e.upturns
+	for i := range a.order {
+		a.setWorth(&a.order[i], a.rate(&a.order[i]))
+	}
+	a.order = slices.DeleteFunc(a.order, func(p place) bool { return p.worth == 0 })
+	heap.Init(&a.order)
+	a.e.p.Worked(uint64(len(a.order)))
+}
+
 // countLook counts a check of a rank's, and returns what makes a hit of it, or with -1 takes that back.
 func (a *canvass) countLook(r *rank) (hit func(by int)) {
 	count, all := r.look(), a.e.classYield(r.class)
@@ -164,6 +170,8 @@ func (a *canvass) countLook(r *rank) (hit func(by int)) {
 	return func(by int) {
 		if count(by); by > 0 {
 			a.follow(r)
+		} else {
+			all.least = min(all.least, all.chance())
 		}
 	}
 }
