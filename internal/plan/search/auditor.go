@@ -28,17 +28,22 @@ type auditor struct {
 	near func(route.Addr) bool
 	// following holds the next steps of the looks that have begun.
 	following spend.Tasks
+	allowance allowance
 }
 
-func (a *auditor) wants(chance float64) bool { return len(a.following) > 0 || a.Wants(chance) }
+func (a *auditor) wants(now route.Time, chance float64) bool {
+	return len(a.following) > 0 || a.Wants(chance) && a.affords(now)
+}
+
+func (a *auditor) affords(now route.Time) bool { return a.allowance.left(now) || a.v.Roomy() }
 
 func (a *auditor) next(now route.Time, chance float64) (spend.Task, bool) {
 	if t, ok := a.following.Next(); ok {
 		return t, true
 	}
-	const mostUnprobed = 256
+	const mostUnprobed, refusal = 256, 3 // judging and aiming take twice as long as reading the route
 	v := a.v
-	for n, refused := 0, 0; n < mostUnprobed && refused < spend.Refusals; n++ {
+	for n, refused := 0, 0; n < mostUnprobed && refused < spend.Refusals && a.affords(now); n++ {
 		d, ok := a.Next(chance)
 		if !ok {
 			break
@@ -52,9 +57,11 @@ func (a *auditor) next(now route.Time, chance float64) (spend.Task, bool) {
 		case len(aims) == 0 || !v.Wanted(d):
 			a.Record(d, audit.NoAnswer)
 		case !v.IsBusy(d) && a.book(now, r, aims):
+			a.allowance.earn()
 			return a.check(d, r.Clone(), aims), true
 		default:
 			a.PutBack(d)
+			a.allowance.spend(refusal)
 			refused++
 		}
 	}

@@ -48,7 +48,7 @@ func (a *canvass) admitZones() {
 			continue
 		}
 		for i, id := range z.numbered(p.Table) {
-			if (len(routes.Tree().FindID(id)) > 0 || routes.CountOverlaid(id) > 0) && !a.covers(z, z.hops[i]) {
+			if routes.MayCross(id) && !a.covers(z, z.hops[i]) {
 				crossed++
 			}
 		}
@@ -152,18 +152,28 @@ func (a *canvass) draw(r *rank) {
 			}
 		}
 	}
-	covered := uint64(0)
-	for i, id := range z.numbered(p.Table) {
+	spans, planted, covered := p.sorter.spansOf(tree, z.numbered(p.Table)), 0, uint64(0)
+	p.Worked(uint64(len(spans)))
+	for _, s := range spans {
+		planted += int(s.hi - s.lo)
+	}
+	for i, id := range z.ids {
 		if a.covers(z, z.hops[i]) {
 			covered |= 1 << i
 			continue
 		}
-		for at := range turns(r, from, a.v.Routes.CountOverlaid(id)) {
+		// The overlay's routes must be read. Where they are few, they wait for the second draw.
+		overlaid, first := a.v.Routes.CountOverlaid(id), from
+		if from <= firstDraw {
+			first = 0
+		}
+		if from == 0 && 8*overlaid < planted {
+			continue
+		}
+		for at := range turns(r, first, overlaid) {
 			a.listByRoute(z, a.v.Routes.NthOverlaid(id, at), false)
 		}
 	}
-	spans := p.sorter.spansOf(tree, z.ids)
-	p.Worked(uint64(len(spans)))
 	begun := make([]*rank, 0, 8)
 	for t := range strataOf(slices.DeleteFunc(spans, func(s span) bool { return s.hops&covered != 0 })) {
 		to, from := r, from

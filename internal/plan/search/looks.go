@@ -1,6 +1,8 @@
 package search
 
 import (
+	"math"
+
 	"changewatch.dev/changewatch/internal/plan/pace"
 	"changewatch.dev/changewatch/internal/plan/scene"
 	"changewatch.dev/changewatch/internal/plan/spend"
@@ -59,24 +61,43 @@ func (a *canvass) lookLanes(now route.Time, lanes []spend.Lane) []spend.Lane {
 	best, weight := a.order.first(), float64(spend.SurveyWeight)
 	from := func(least float64) spend.NextTask { return func() (spend.Task, bool) { return a.nextLook(now, least) } }
 	switch {
-	case best < a.least && a.zoned == len(a.e.zones.list):
+	case best < a.least() && a.zoned == len(a.e.zones.list), !a.affords(now, best):
 		return lanes
 	case best < worthLooking:
-		return append(lanes, a.spareLane(now, spend.RoutesWeight, from(a.least)))
+		return append(lanes, a.spareLane(now, spend.RoutesWeight, from(a.least())))
 	case a.e.Background || a.v.IsPressed(now) && now.Sub(a.e.Began) > term.Converging/4 && best < 2*promising:
 		weight /= 8
 	}
 	return append(lanes, spend.Lane{Weight: weight, Next: a.v.ForSurveys(now, a.e.Young(now) || best >= promising, a.e.p.spend.Foresee(now, &a.e.lookEnds, from(worthLooking)))})
 }
 
+// least returns the worth that spare probes go down to.
+func (a *canvass) least() float64 {
+	if a.roomy {
+		return math.SmallestNonzeroFloat64
+	}
+	return worthListing
+}
+
+// affords reports whether work may be spent on looks of some worth. Where paths are few, it is little in all.
+func (a *canvass) affords(now route.Time, worth float64) bool {
+	return a.allowance.left(now) || worth >= promising || a.roomy
+}
+
 // nextLook checks a path of the first rank, unless that is worth too little.
 func (a *canvass) nextLook(now route.Time, least float64) (spend.Task, bool) {
-	const mostSteps, listingSteps = 256, 8
+	const mostSteps, listingSteps = 256, 6
 	e, p, v := a.e, a.e.p, a.v
-	for refused, steps := 0, 0; refused < spend.Refusals && steps < mostSteps && a.best() >= least && e.throttle.Open(now, p.spend.EvenRate()); steps++ {
-		from := a.order[0].rank
+	for refused, steps := 0, 0; refused < spend.Refusals && steps < mostSteps; steps++ {
+		best := a.best()
+		if best < least || !a.affords(now, best) || !e.throttle.Open(now, p.spend.EvenRate()) {
+			break
+		}
+		// A likelier look is worth more work.
+		from, price := a.order[0].rank, min(2*worthLooking/best, 1)
 		if from == nil || len(from.waiting) == 0 {
 			a.list()
+			a.allowance.spend(price * listingSteps)
 			steps += listingSteps
 			continue
 		}
@@ -86,6 +107,7 @@ func (a *canvass) nextLook(now route.Time, least float64) (spend.Task, bool) {
 			continue
 		}
 		r := a.route(d)
+		a.allowance.spend(price)
 		if from.zone != nil {
 			_, ttl = from.zone.aim(r)
 			next = lookAt(d, max(ttl, 1))
@@ -98,6 +120,7 @@ func (a *canvass) nextLook(now route.Time, least float64) (spend.Task, bool) {
 			a.rest()
 		default:
 			e.throttle.Admit(now, p.spend.EvenRate())
+			a.allowance.earn()
 			a.asked.Add(uint32(next))
 			was, hit := r.Clone(), a.countLook(from)
 			from.underWay++

@@ -2,7 +2,6 @@ package search
 
 import (
 	"container/heap"
-	"math"
 	"slices"
 	"time"
 
@@ -135,10 +134,7 @@ func (a *canvass) keepOrder(now route.Time) {
 	if now.Sub(a.ordered) < beat {
 		return
 	}
-	a.ordered, a.least, a.origins.routes = now, worthListing, max(a.origins.routes-routesPerBeat, 0)
-	if a.v.Roomy() {
-		a.least = math.SmallestNonzeroFloat64
-	}
+	a.ordered, a.roomy, a.origins.routes = now, a.v.Roomy(), max(a.origins.routes-routesPerBeat, 0)
 	a.heedUpturns()
 	for _, r := range a.resting {
 		a.raise(r)

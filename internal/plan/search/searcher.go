@@ -93,8 +93,9 @@ type round struct {
 	ordered route.Time
 	upturns int
 	resting []*rank
-	// least is the worth that spare probes go down to.
-	least float64
+	// roomy is what its vantage point then was.
+	roomy     bool
+	allowance allowance
 	// zoned of the zones have had their leads, and two listings each.
 	zoned    int
 	listings []listing
@@ -170,7 +171,7 @@ func (e *Search) SearchLanes(now route.Time, of *report.Account, lanes []spend.L
 		a.judgeHits(now)
 		lanes = a.lookLanes(now, lanes)
 	}
-	if enough := e.audit.enough; a.auditor != nil && a.auditor.wants(enough) && a.e.Ledger() != nil {
+	if enough := e.audit.enough; a.auditor != nil && a.auditor.wants(now, enough) && a.e.Ledger() != nil {
 		next := func() (spend.Task, bool) { return a.auditor.next(now, enough) }
 		lanes = append(lanes, spend.Lane{Weight: spend.AuditWeight, Next: a.v.Rest(now, a.v.ForAudits(now, next))})
 	}

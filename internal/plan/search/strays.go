@@ -24,8 +24,8 @@ type strays struct {
 	// hits count the checks that found some of them, until they are traced. offered are those that have been, in order.
 	hits    map[routeset.Dest]func(by int)
 	offered []hit
-	// read is the reading of loose mismatches that it has been through.
-	read route.Time
+	// read counts the loose mismatches that it has been through.
+	read int
 }
 
 // hit is a check that differed. Most are stale imports, which any rank has, so it stands only if the event comes to report its path.
@@ -74,7 +74,7 @@ func (a *canvass) stray(queue *[]stray, s spend.Suspect, tries int) {
 func (a *canvass) keep(d routeset.Dest, r route.Route, ttl int, reply route.Addr) bool {
 	e, s := a.e, spend.Suspect{Dest: d, TTL: ttl}
 	left, joined, kin := e.hasLeft(r.At(ttl)), e.hasJoined(reply), e.MovedOrigin(d)
-	likely := left || joined || e.HasMoved(d) || e.onRouter(r.At(ttl)) || e.onRouter(r.At(ttl-1))
+	likely := left || joined || e.suggests(mismatchOn(d, r, ttl, reply))
 	switch {
 	case left && joined, (left || joined) && (!e.Wide() || e.HasMoved(d)):
 		a.stray(&a.strays.likely, s, 0)
@@ -121,6 +121,7 @@ func (a *canvass) nextStray(now route.Time, queue *[]stray) (spend.Task, bool) {
 		s := term.Pop(queue)
 		if measured, _ := a.v.Routes.Times(s.Dest); !a.Open(s.Dest) || measured != s.measured {
 			a.strays.seen.Remove(uint32(s.Dest)) // it comes back if other work leaves it as it is
+			p.looseAt(a.v).listed.Remove(uint32(s.Dest))
 			continue
 		}
 		r, _ := a.v.Routes.Route(s.Dest, nil)

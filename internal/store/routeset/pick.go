@@ -24,3 +24,9 @@ func (s *Set) NthOverlaid(hop HopID, n int) Dest {
 	}
 	return o.paths[path].dest
 }
+
+// MayCross reports whether the tree has a hop, or a path of the overlay crosses it before its destination.
+func (s *Set) MayCross(hop HopID) bool {
+	runs, i := s.tree.runs, int(hop/hopsPerRun)
+	return i < len(runs) && runs[i].present>>(hop%hopsPerRun)&1 != 0 || s.overlay.count(hop) > 0
+}

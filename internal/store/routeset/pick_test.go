@@ -27,6 +27,9 @@ func TestEachOverlaidPathThroughAHopIsPickedOnce(t *testing.T) {
 		for n := range s.CountOverlaid(id) {
 			picked = append(picked, s.NthOverlaid(id, n))
 		}
+		if other := HopID(rng.IntN(table.Hops() + 40)); s.MayCross(other) != (len(s.Tree().FindID(other))+s.CountOverlaid(other) > 0) {
+			t.Fatalf("step %d is wrong about hop %d", step, other)
+		}
 		if slices.Sort(picked); !slices.Equal(picked, s.ThroughOverlay(hops[0])) {
 			t.Fatalf("step %d picks %v, want %v", step, picked, s.ThroughOverlay(hops[0]))
 		}
