@@ -140,8 +140,12 @@ func (v *View) EndBeyondGap(now route.Time, d routeset.Dest) (gap route.Route, u
 	if !refused {
 		return gap, false, false
 	}
-	if v.Stored(d).Stop != route.Dark {
-		gap.Stop = route.Dark // the store would fill a gap with the refusal, so that must go first
+	// The store would fill a gap with the refusal, so that must go first. A trace that meets the repair may leave it on a dark route.
+	stored := v.Stored(d)
+	if stored.Stop != route.Dark || len(stored.Hops) > len(gap.Hops) {
+		gap.Stop = route.Dark
+	}
+	if stored.Stop != route.Dark {
 		return gap, v.silences.spared.Contains(uint32(d)), true
 	}
 	return gap, v.silenceCounts(now, d, by), true
