@@ -29,3 +29,7 @@ func TestNoiseIsToldFromChangeOnTwentySeeds(t *testing.T) {
 func TestRationedRefusalsOfSilentDestinationsAreMendedOnSixtySeeds(t *testing.T) {
 	playOn(t, 60, map[string]func(*testing.T){"ration": TestRationedRefusalsOfSilentDestinationsAreAnEvent})
 }
+
+func TestALargeImportIsNotCurrentOnTwelveSeeds(t *testing.T) {
+	playOn(t, 12, map[string]func(*testing.T){"import": TestALargeImportDuringAnEventOfManySitesTakesSeveralDecisions})
+}

@@ -49,7 +49,10 @@ func (e *Report) Publish(now route.Time, last bool) {
 	addSites(&u, e.Sites()[min(e.written.sites, len(e.Sites())):])
 	drifted := 20*max(u.Missing-e.written.missing, e.written.missing-u.Missing) > e.written.missing && proofs
 	if len(u.Moves)+len(u.Detours)+len(u.Left)+len(u.Holes)+len(u.Crossed) > 0 || u.Leads > e.written.leads || drifted || u.Audit != nil {
-		e.written = written{now, u.Leads, len(e.Sites()), u.Missing, e.seeker.Audit()}
+		if proofs { // or a stream of other writes would hold the batch back for good
+			e.written.at = now
+		}
+		e.written = written{e.written.at, u.Leads, len(e.Sites()), u.Missing, e.seeker.Audit()}
 		e.p.Decisions.Events = append(e.p.Decisions.Events, u)
 	}
 }
