@@ -47,6 +47,8 @@ type setup struct {
 // world is the product's own catalog, shards, leaders and probers around a hand-written network.
 // Whatever story it plays, it holds the ledgers to the rules in audit.
 type world struct {
+	// onResult, if set, may alter each on its way to the shard.
+	onResult func(route.VP, *probe.Result)
 	*network
 	*testing.T
 	cfg     setup
@@ -285,6 +287,13 @@ func (w *world) lead(m *member, calls []*probe.SyncRequest) {
 	}
 	m.leader.Brief(w.catalog)
 	w.fetchUpdates(m)
+	for i := 0; i < len(calls) && w.onResult != nil; i++ {
+		for _, b := range calls[i].Batches {
+			for j := range b.Results {
+				w.onResult(calls[i].VP, &b.Results[j])
+			}
+		}
+	}
 	begin := m.leader.Begin
 	if m.slow > 0 && w.now%m.slow != 0 {
 		begin = m.leader.Open
