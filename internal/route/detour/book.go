@@ -37,6 +37,10 @@ type edition struct {
 	*model
 	memo     memo
 	excerpts excerpts
+	// start is nil for a book that is small or full, or has not grown for a while.
+	start atomic.Pointer[headStart]
+	// aged is set by the first Shed.
+	aged atomic.Bool
 }
 
 // Add records a detour, unless the book is full.
@@ -100,19 +104,31 @@ func (b *Book) Earliest(n int) iter.Seq[*Detour] { return b.first(min(n, b.Len()
 
 // first yields the first n detours, each in the memory of the one before.
 func (b *Book) first(n int) iter.Seq[*Detour] {
+	return func(yield func(*Detour) bool) { b.from(&bookmark{}, 0, n)(yield) }
+}
+
+// bookmark is the start of a run, after so many runs and detours. It stays so as the book grows.
+type bookmark struct{ runs, detours int }
+
+// from is first, less those before lo. It begins to read at a bookmark, and leaves that at the last run that it read.
+func (b *Book) from(at *bookmark, lo, n int) iter.Seq[*Detour] {
 	return func(yield func(*Detour) bool) {
 		var d Detour
 		var in blob.Reader
-		sealed := blob.NewReader(b.sealed)
-		for range n {
-			switch {
-			case in.More():
-			case sealed.More():
-				in = sealed.Compressed(blob.Trusted)
-			default:
-				in = blob.NewReader(b.recent)
+		sealed, runs := blob.NewReader(b.sealed), at.runs
+		for range runs {
+			sealed.Uint()
+			sealed.Bytes()
+		}
+		for i := at.detours; i < n; i++ {
+			if !in.More() {
+				if *at, runs = (bookmark{runs, i}), runs+1; sealed.More() {
+					in = sealed.Compressed(blob.Trusted)
+				} else {
+					in = blob.NewReader(b.recent)
+				}
 			}
-			if d.unpack(&in); !yield(&d) {
+			if d.unpack(&in); i >= lo && !yield(&d) {
 				return
 			}
 		}
@@ -146,10 +162,13 @@ func (b *Book) build(from *Book, n int) *edition {
 	defer b.building.Unlock()
 	m := b.built.Load()
 	if m == nil || m.size < n {
-		old := m
-		if m = (&edition{model: newModel(from.standing(n), n)}); old != nil {
+		old, had := m, (*headStart)(nil)
+		if m = (&edition{}); old != nil {
+			had = old.start.Load()
 			m.memo.succeed(&old.memo)
 		}
+		m.model, had = newModel(from, n, had)
+		m.start.Store(had)
 		b.built.Store(m)
 	}
 	return m
@@ -178,7 +197,9 @@ func (b *Book) Shed() (repacked bool) {
 		b.built.Store(nil)
 	} else if m := b.built.Load(); m != nil {
 		m.excerpts.clear()
-		m.memo.makeRoom()
+		if m.memo.makeRoom(); m.aged.Swap(true) {
+			m.start.Store(nil)
+		}
 	}
 	return b.seal(fewestSealed)
 }

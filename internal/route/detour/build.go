@@ -1,7 +1,6 @@
 package detour
 
 import (
-	"iter"
 	"slices"
 	"sync"
 
@@ -40,19 +39,33 @@ type stretch struct {
 
 var builders = sync.Pool{New: func() any { return &builder{unnamed: map[stretch]linkID{}, mended: map[hole][]linkID{}} }}
 
-func newModel(detours iter.Seq[*Detour], size int) *model {
+// newModel is of a book's first detours. It takes the head start of a smaller one, or nil, and may give one for a larger.
+func newModel(book *Book, size int, had *headStart) (_ *model, next *headStart) {
 	m := &model{size: size, copies: map[follower]linkID{}}
 	b := builders.Get().(*builder)
 	b.model = m
 	defer b.release()
-	for d := range detours {
-		if m.scoped = d.VP != ""; m.scoped {
-			break
+	b.makeRoom(size)
+	var at bookmark
+	detours := book.from(&at, 0, size)
+	if book.retracts {
+		detours = book.standing(size)
+	} else if had != nil {
+		at, detours, m.scoped = had.at, book.from(&at, had.model.size, size), true
+		b.resume(had)
+	}
+	if !m.scoped {
+		for d := range book.standing(size) {
+			if m.scoped = d.VP != ""; m.scoped {
+				break
+			}
 		}
 	}
-	b.makeRoom(size)
 	for d := range detours {
 		b.lessons = append(b.lessons, b.read(d))
+	}
+	if m.scoped && !book.retracts && size > quickBuild && size < most {
+		next = b.keep(at)
 	}
 	b.lessons = dropFlukes(b.lessons, len(m.links))
 	b.findRouters()
@@ -75,7 +88,7 @@ func newModel(detours iter.Seq[*Detour], size int) *model {
 		m.sumUp(r)
 	}
 	b.spareLinks, m.links = m.links[:0], slices.Clone(m.links)
-	return m
+	return m, next
 }
 
 // makeRoom spares the garbage of growing by steps. A server collects so often that the builder is mostly a new one.

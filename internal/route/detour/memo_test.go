@@ -122,3 +122,36 @@ func TestAModelMayBeBuiltWhileItsBookGrows(t *testing.T) {
 		}
 	}
 }
+
+func TestAModelThatGoesOnFromTheLastIsLikeOneMadeAfresh(t *testing.T) {
+	rng := rand.New(rand.NewPCG(7, 8))
+	holed := func() (old, next route.Route) {
+		old, next = fanOut(rng)
+		if next.Hops[2+rng.IntN(10)] = route.Silent; rng.IntN(9) == 0 {
+			next = route.Route{Hops: next.Hops[:7], Stop: route.Dark}
+		}
+		return old, next
+	}
+	var book detour.Book
+	for book.Len() < 3000 {
+		for range 1 + rng.IntN(300) {
+			old, next := holed()
+			d, _ := detour.Traced(route.VP("ab"[rng.IntN(2):]), old, next, origins())
+			if book.Add(d); rng.IntN(400) == 0 {
+				book.Shed()
+			}
+		}
+		var stored blob.Writer
+		book.Write(&stored)
+		afresh := detour.Read(new(blob.NewReader(stored)))
+		for range 100 {
+			old, next := fanOut(rng)
+			next.Hops[8] = route.Silent
+			got, ok := said(&book, detour.Path{VP: "b", Old: old}, next)
+			want, wantOK := said(afresh, detour.Path{VP: "b", Old: old}, next)
+			if ok != wantOK || !reflect.DeepEqual(got, want) || book.Weigh("b", old) != afresh.Weigh("b", old) {
+				t.Fatalf("with %d detours: got %v, want %v", book.Len(), got, want)
+			}
+		}
+	}
+}
