@@ -45,6 +45,7 @@ Counts were charged 17 of the 2,000 plain reads a second that are never held bac
 | A ranking is added up once for each server | `BenchmarkRanking`: 2.66 s and 415 MB to 0.35 to 0.41 s and 100 MB |
 | A numbering is sent once, and other shards compare its SHA-256 with their own | `BenchmarkNewFollower`, 48 shards: 67 updates and 185 MB to 5 and 7 MB. The CPU only halves, to 5 s with the follower's own |
 | A model keeps its last four excerpts, and is built in memory of the right size | Applying two shards' log: `Without` 1.24 s to 0.40, and garbage after the import 5.1 GB to 3.3. The rows were the same |
+| A model goes on from what the last had read, which takes up to 1 MiB for each growing book | `BenchmarkLearning`: 544 ms to 299. In applying that log, where models are seldom built in a row, 1.33 s to 1.10, with the same rows |
 | A model of over 256 detours is built for a reader with the shard free | No CPU. Such builds held each replica for a hundredth of the time, for tens of milliseconds each. Not timed |
 | A model keeps the predictions that are asked for twice | [Less than we hoped](#kept-predictions) |
 
@@ -55,7 +56,18 @@ We judged one other way by reading. If each server wrote a whole page from its o
 
 ## Kept predictions
 
-KEPT
+We took the same first pages and popular paths for most of the predicting. **That was wrong.** On an eighth of `bad-day.yaml` most of it is `bench`'s own scoring, which reads 2,000 named paths of each event again and again, and the alerts' samples.
+Each run had other events, so the table gives predicting as a multiple of the time for finding the same paths' moves and writing their routes.
+
+| Real servers, one run each | Predicting | With the keeping |
+|---|---|---|
+| None kept: `eec6226d` at full size | 2.3 | 2.3 |
+| An eighth of it, on 16 shards | 1.3 | 1.8 |
+| On 2 shards, whose samples are larger than what is kept | 1.0 | 1.5 |
+
+So under half are found, and a quarter of the time is saved. A model lasts only some seconds while its book grows, and takes its answers with it.
+Our first memo held 1,024, was emptied when full, and learnt anew with each model which questions come twice. On two shards the pages then cost no less than before. It now holds 4,096, takes no more once full, and hands on what it has met.
+**In those runs on 2 shards, all reads together took as long as before,** 11 s, with a tenth more pages asked for. They have none of the costs of many shards.
 
 ## Fewer models: not kept
 
@@ -73,7 +85,7 @@ We had reckoned on a third of the builds, and three quarters were left. That is 
 ## What is left
 
 - **A listed path costs about 35 µs,** in parts of which none is a third: finding its move, predicting, and making the message. A third of that needs pages written straight into bytes, which the interceptors that add names would have to read.
-- Two fifths of a model's building is reading the detours that the last one had read. Keeping that would take 1 MiB for each growing book.
+- Building models was still half of the reads' time on 16 shards, before they went on from the last. The rest of a build joins up routers from all the traces, and a prediction must not depend on the steps by which a book grew.
 - A count still visits every shard. The totals that shards push are up to 2 s old, so they cannot stand in for it.
 - A follower's update has a question and a token for each shard, and a shard whose numbering is like no other's sends all of it.
 - Each confirmation reads the clock that runs on in a suspension twice, and that is a system call.
