@@ -25,6 +25,7 @@ Neither repeats in `eval` on the same seed, so the causes were found by logging 
 | A reroute's site that was dark while routers converged tied the hole by the time alone | It ties none, if under 15% of its event is cut off |
 | A reroute whose detour led into the hole counted as dropping packets itself | A path that vanishes after three new hops has been rerouted |
 | An event with both was never split if they lay in one AS | It is split unless they are tied |
+| A new peering's silences, on the way to a few origins, founded the event, and the hole joined by the time alone | A site far beyond its break ties no hole in another AS, as one origin's already did not |
 | A hole's site was dropped if a reroute had the same cell | It is kept, unless that has emptied the hop |
 
 ## What the earlier traces broke
@@ -47,12 +48,16 @@ Neither repeats in `eval` on the same seed, so the causes were found by logging 
 | 72104 | 15 s, 18 s | 80 s, 82 s | 1.00, 1.00 | 5, 5 |
 | 72105 | 9 s, 10 s | 80 s, 64 s | 1.00, 1.00 | 5, 5 |
 
-With 20 vantage points, the hole's precision on seeds 6 and 86001 rose from 0.51 and 0.59 to 1.00 and 0.99. With 8, it was shown after 10, 13, 14 and 22 s, against 11, 16, 18 and 24.
+Those runs lacked the rule for a site far beyond its break. With it, on seed 72101, the hole was shown after 8 s and reached after 16, with a precision of 1.00. But the de-peering there then kept 11,756 paths of another event, and was not reached. That was not traced.
+On seed 72106 the hole was shown after 10 s and reached after 11, as before, and four events were reached, against three.
+
+With 20 vantage points, the hole's precision on seeds 6 and 86001 was 1.00 and 0.99, against 0.51 and 0.59 for release 0.5.0. With 8, it was shown after 10, 13, 14 and 22 s, against 11, 16, 18 and 24 just before. Those runs had only part of the change.
 
 **Cost.** A vantage point spends up to 13% of its budget on silences while it has them, and a failing link's brief silences are traced too.
 
 ## What is left
 
 - Reaching a hole still takes 60 to 80 s where one vantage point has most of its paths. That was not looked into.
+- A dark site that keeps some of its paths takes no trace that gets through, so it seldom ceases to be dark. Letting it take them could turn a true hole into a reroute, and was not tried.
 - Two outages that begin within 4 s are one event, wherever they are.
 - A hole on a detour, at a hop that no stored route has, shows only through the paths that have been traced onto that detour.

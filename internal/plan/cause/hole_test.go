@@ -26,6 +26,14 @@ func TestARerouteIsNoPartOfAHoleThatSomeOfItsPathsMeet(t *testing.T) {
 	}
 }
 
+func TestSilenceOnTheWayToAFewOriginsIsNoPartOfAHoleElsewhere(t *testing.T) {
+	converging := thinned(42, time.Second, 1, via(11, 31, 32, 33, 41, 42, 91), dark(11, 31))
+	converging[0].Dark = true
+	if swallowed := hole(0, via(12, 61, 62, 71)); cause.Pace(time.Minute).Together(converging, swallowed) {
+		t.Error("they only began together")
+	}
+}
+
 func TestAHoleThatLeavesAHopSomePathsHasNoKeys(t *testing.T) {
 	c := thinned(22, 0, 8, via(11, 21, 22, 41, 91), dark(11, 21))
 	c[0].Dark = true

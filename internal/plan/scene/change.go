@@ -2,11 +2,14 @@ package scene
 
 import (
 	"slices"
+	"time"
 
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/evidence"
+	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
+	"changewatch.dev/changewatch/internal/store/routeset"
 	"changewatch.dev/changewatch/internal/store/shard"
 )
 
@@ -21,7 +24,7 @@ type Change struct {
 	Marks []cause.Mark
 	// Imported says that the old route was not our own measurement, and stale that it was probably wrong all along.
 	Imported, Stale bool
-	// Plain says that the path was on no event's detour.
+	// Plain says that the path was on no event's detour, or is taken to have come home from it.
 	Plain bool
 	// Confirmed says that it has been seen to last.
 	Confirmed bool
@@ -100,11 +103,27 @@ func (c *Change) HadGoneRound(e *Footprint) bool {
 // A move onto a link that an event has emptied, or off its detour, looks like a return. But only a path that the event had moved can return.
 
 // Steady returns since when a change's path had been on its old route, by no event's doing.
+// One that has come and gone since does not count: a path that is home from it has nothing more to return from.
 func (c *Change) Steady() cause.Steady {
 	if !c.Plain {
 		return 0
 	}
-	return cause.Steady(c.V.p.State.SteadySince(c.V.VantagePoint, c.Stored))
+	since := c.V.p.State.SteadySince(c.V.VantagePoint, c.Stored)
+	for _, e := range c.V.p.ended {
+		if before := e.FirstSeen.Add(-term.EarlySign - time.Millisecond); e.wide && e.Opened != 0 && (since == 0 || since > before) && c.hadOldRoute(before) {
+			since = before
+		}
+	}
+	return cause.Steady(since)
+}
+
+// hadOldRoute reports whether the path was stored on the route that it has left at an earlier time too.
+func (c *Change) hadOldRoute(at route.Time) (had bool) {
+	// Rows that cannot be read stop the server.
+	_ = c.V.p.State.RoutesAt(c.V.VantagePoint, []routeset.Dest{c.Dest}, at, func(_ routeset.Dest, t route.Trace) {
+		had = !t.Route.Stop.Broken() && len(route.Diff(t.Route, c.Old)) == 0
+	})
+	return had
 }
 
 // refusedOnce drops a refusal by the router before it. That router is named twice if it still forwarded when its own hop was asked.

@@ -64,7 +64,7 @@ func (p *Triage) dismiss(c *looseChange) {
 	case c.back:
 		c.Decide(shard.Undo, 0)
 	case p.tracedLate(c):
-	case c.Imported && (c.Stale || !p.mayHaveFailed(c)):
+	case c.Imported && !c.fromHome && (c.Stale || !p.mayHaveFailed(c)):
 		c.Decide(shard.Correction, 0)
 	default:
 		c.Decide(shard.NotSpreading, 0)

@@ -86,7 +86,7 @@ func (p *Triage) sightListed(now route.Time, c *looseChange) {
 	}
 	sight := func() {
 		if c.lasts = true; len(c.Zones) > 0 {
-			s := p.sighting(c, c.Zones[0])
+			s := p.sighting(now, c, c.Zones[0])
 			s.Listed, s.Hinted, s.Waited = true, true, wait
 			p.Outbox.Sightings = append(p.Outbox.Sightings, s)
 		}

@@ -94,6 +94,8 @@ type looseChange struct {
 	unsure bool
 	// hinted says that a hint led to it, sifted that like paths did, and back that it takes back the path's last change.
 	hinted, sifted, back bool
+	// fromHome says that its old route is an import from before an undone event, and not the stored one.
+	fromHome bool
 	// settled is the event, if any, that reported the move and settled before it was traced.
 	settled event.ID
 	// claimed says that an event has it for want of a better.

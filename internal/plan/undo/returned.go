@@ -60,7 +60,8 @@ func (p *Judge) Returned(now route.Time, c *scene.Change) *scene.Footprint {
 				was.By.Stir(now)
 				return was.By
 			}
-			if c.Old = was.From; i == 0 || !stack[i-1].By.Over() {
+			c.Old, c.Plain = was.From, len(stack) == 0 && !was.By.MayConverge(now)
+			if i == 0 || !stack[i-1].By.Over() {
 				break
 			}
 		}
@@ -115,7 +116,9 @@ func (p *Judge) alongside(now route.Time, c *scene.Change, by *scene.Footprint, 
 		if c.New.Stop.Broken() && !z.Join.Answers() || p.scene.StillFailed(now, z, by) {
 			return false
 		}
-		return slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return !c.Old.Crosses(h) }) ||
+		// While other ASes agree on the undo, a path may leave such hops on a third way round the event's own.
+		onDetour := slices.ContainsFunc(z.Left(), c.Old.Crosses)
+		return slices.ContainsFunc(z.Left(), func(h route.Addr) bool { return !c.Old.Crosses(h) }) && (!onDetour || by.MayConverge(now)) ||
 			slices.ContainsFunc(z.Left(), c.New.Crosses) && slices.ContainsFunc(z.Joined(), c.Old.Crosses)
 	})
 }

@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package plan_test
 
 import (
