@@ -29,7 +29,7 @@ func (w *Writer) Trace(t *route.Trace, at route.Time) {
 		}
 		w.Int(int64(d.RTT))
 		if w.Uint(flags); flags&hasLists != 0 {
-			w.addrs(d.Others)
+			w.Addrs(d.Others)
 			w.Len(len(d.Labels))
 			for _, label := range d.Labels {
 				w.Uint(uint64(label))
@@ -46,7 +46,7 @@ func (r *Reader) Trace(at route.Time) *route.Trace {
 		d.RTT = time.Duration(r.Int())
 		flags := r.Below(2 * hasLists)
 		if d.Carried = flags&isCarried != 0; flags&hasLists != 0 {
-			d.Others = r.addrs()
+			d.Others = r.Addrs()
 			for range r.Len() {
 				d.Labels = append(d.Labels, uint32(r.Uint()))
 			}
@@ -57,24 +57,26 @@ func (r *Reader) Trace(at route.Time) *route.Trace {
 
 // Route appends a route.
 func (w *Writer) Route(rt route.Route) {
-	w.addrs(rt.Hops)
+	w.Addrs(rt.Hops)
 	w.Uint(uint64(rt.Stop))
 	w.Uint(uint64(rt.Code))
 }
 
 // Route reads a route.
 func (r *Reader) Route() route.Route {
-	return route.Route{Hops: r.addrs(), Stop: route.Stop(r.Uint()), Code: uint8(r.Uint())}
+	return route.Route{Hops: r.Addrs(), Stop: route.Stop(r.Uint()), Code: uint8(r.Uint())}
 }
 
-func (w *Writer) addrs(addrs []route.Addr) {
+// Addrs appends a list of addresses.
+func (w *Writer) Addrs(addrs []route.Addr) {
 	w.Len(len(addrs))
 	for _, a := range addrs {
 		w.Addr(a)
 	}
 }
 
-func (r *Reader) addrs() []route.Addr {
+// Addrs reads one.
+func (r *Reader) Addrs() []route.Addr {
 	addrs := list[route.Addr](r)
 	for i := range addrs {
 		addrs[i] = r.Addr()

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"changewatch.dev/changewatch/internal/prober/probe"
 	"changewatch.dev/changewatch/internal/route"
@@ -107,7 +106,7 @@ func writeResult(w *blob.Writer, r, last *probe.Result) {
 		w.Uint(uint64(r.Missed))
 	}
 	if r.Trace != nil {
-		writeTrace(w, r.Trace, r.At)
+		w.Trace(r.Trace, r.At) // malformed or not: what is stored of it is for the state to say
 	}
 	if r.Began != 0 {
 		w.Int(int64(r.At - r.Began))
@@ -131,7 +130,7 @@ func readResult(in *blob.Reader, r, last *probe.Result) {
 		r.Missed = probe.TTLSet(in.Uint())
 	}
 	if flags&hasTrace != 0 {
-		r.Trace = readTrace(in, r.At)
+		r.Trace = in.Trace(r.At)
 	}
 	if flags&hasBegan != 0 {
 		r.Began = r.At - route.Time(in.Int())
@@ -145,63 +144,4 @@ func readResult(in *blob.Reader, r, last *probe.Result) {
 		r.Once = probe.TTLSet(in.Uint())
 	}
 	r.Unsent = flags&isUnsent != 0
-}
-
-// A detail's second field does the same.
-const (
-	isCarried = 1 << iota
-	hasLists
-)
-
-// writeTrace keeps a trace exactly, malformed or not: what is stored of it is for the state to say.
-func writeTrace(w *blob.Writer, t *route.Trace, at route.Time) {
-	writeAddrs(w, t.Route.Hops)
-	w.Uint(uint64(t.Route.Stop))
-	w.Uint(uint64(t.Route.Code))
-	w.Int(int64(t.At - at))
-	w.Bool(t.Mixed)
-	w.Len(len(t.Details))
-	for _, d := range t.Details {
-		lists := len(d.Labels)+len(d.Others) > 0
-		w.Int(int64(d.RTT))
-		if w.Uint(bitIf(d.Carried, isCarried) | bitIf(lists, hasLists)); lists {
-			writeAddrs(w, d.Others)
-			w.Len(len(d.Labels))
-			for _, label := range d.Labels {
-				w.Uint(uint64(label))
-			}
-		}
-	}
-}
-
-func readTrace(in *blob.Reader, at route.Time) *route.Trace {
-	t := &route.Trace{Route: route.Route{Hops: readAddrs(in), Stop: route.Stop(in.Uint()), Code: uint8(in.Uint())}}
-	t.At, t.Mixed, t.Details = at+route.Time(in.Int()), in.Bool(), resized(t.Details, in.Len())
-	for i := range t.Details {
-		d := &t.Details[i]
-		d.RTT = time.Duration(in.Int())
-		flags := in.Below(2 * hasLists)
-		if d.Carried = flags&isCarried != 0; flags&hasLists != 0 {
-			d.Others = readAddrs(in)
-			for range in.Len() {
-				d.Labels = append(d.Labels, uint32(in.Uint()))
-			}
-		}
-	}
-	return t
-}
-
-func writeAddrs(w *blob.Writer, addrs []route.Addr) {
-	w.Len(len(addrs))
-	for _, a := range addrs {
-		w.Addr(a)
-	}
-}
-
-func readAddrs(in *blob.Reader) []route.Addr {
-	addrs := resized([]route.Addr(nil), in.Len())
-	for i := range addrs {
-		addrs[i] = in.Addr()
-	}
-	return slices.Clip(addrs)
 }

@@ -69,11 +69,11 @@ func (s *State) gatherUndone() {
 }
 
 func (s sites) write(w *blob.Writer) {
-	writeAddrs(w, s.left)
-	writeAddrs(w, s.holes)
+	w.Addrs(s.left)
+	w.Addrs(s.holes)
 }
 
-func readSites(in *blob.Reader) sites { return sites{readAddrs(in), readAddrs(in)} }
+func readSites(in *blob.Reader) sites { return sites{in.Addrs(), in.Addrs()} }
 
 // leftBy reports whether a change took a route off one of the hops, or cut it short after one of the holes.
 func (s sites) leftBy(old, next route.Route) bool {

@@ -210,7 +210,7 @@ func (ss *suspicions) capture() func() []byte {
 	for _, b := range ss.batches {
 		b.write(&w)
 		if w.Bitmap(b.paths); b.report == afterDetour {
-			writeAddrs(&w, b.sites)
+			w.Addrs(b.sites)
 		}
 	}
 	log := ss.single.log
@@ -226,7 +226,7 @@ func (ss *suspicions) decode(value []byte) error {
 	for range in.Len() {
 		b := batchSuspicion{suspicion: readSuspicion(&in), paths: in.Bitmap()}
 		if b.report == afterDetour {
-			b.sites = readAddrs(&in)
+			b.sites = in.Addrs()
 		}
 		ss.addBatch(b)
 	}
