@@ -38,3 +38,4 @@ The gates of [version 3](third-version.md) in `Apply` stay, since a log of that 
 | A topology's [lanes and roles](bugs/upgrade-lost-links.md) | Keys 5 and 6 of its record | It is stored as 0.5.0 reads it |
 | A claim's [next routers](bugs/small-fault-pages-by-link.md), and a foreign route's [other feeds](bugs/foreign-second-router-away.md) | Key 11 of each, and `Survey.Followed` | They are stored too. A leader of 0.5.0 drops them, and its servers give one feed for a route |
 | A question to many shards [is sent once](cost-of-reads.md), and so is a numbering that they share | Nothing | Each shard gets its own copy, and sends its own numbering |
+| Reads are [confirmed beside Raft](moving-messages.md#reads-beside-raft) | Nothing. A group's message may be a `Confirmation` | Raft's ReadIndex, which takes a follower two round trips |
