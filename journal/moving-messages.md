@@ -29,7 +29,7 @@ A call took 100 to 165 µs, where [the roofline](cost-of-a-probe.md#the-roofline
 [`run.sh`](moving-messages/run.sh) runs three servers with TLS, and counts their system calls, entries and time over 15 s. [`load.yaml`](moving-messages/load.yaml) has 25 probers for each shard, as at full size, and 1,500 reads a second.
 It had four cores of a busy machine. **Like runs differ by a tenth in time,** and a profile's rows by more, since its tick falls in step with the beats. The counts repeat well.
 
-| A server, two runs each by turns | Before | After, without the uptime |
+| A server, two runs each by turns, when every result waited for the beat | Before | After, without the uptime |
 |---|---|---|
 | Cores, with the planner | 0.66, 0.69 | 0.59, 0.58 |
 | Of those, moving messages, by the profiles | 0.38 | 0.29 |
@@ -75,10 +75,17 @@ A shard made an entry every 20 ms, with five calls in each. One every 100 ms, in
 So each reply says how much later its call could have left, and a prober moves a quarter of the way. That needs no common clock, and allows for distance. A server's shards take the five beats by turns, which keeps its load even.
 A call that is out of step is served as before, and so are probers of 0.5.0. Decisions still have entries of their own, which is why there are 20 a second in an event and not 10.
 
-**It costs time.** A mean acknowledgement took 28 ms for 16, since the planner now serves 25 probers at once and the round waits up to 40 ms for it. A result that misses a beat waits for the next, where it might have gone at once.
-`eval` has always run so. A shard of under eight vantage points has no beat.
+**It costs time.** A mean acknowledgement took 28 ms for 16, since the planner now serves 25 probers at once and the round waits up to 40 ms for it. A shard of under eight vantage points has no beat.
 
-DETECT
+**A wrong guess: that every result could wait for the beat,** since `eval` has always run so. [`links.yaml`](moving-messages/links.yaml) fails 14 small links under 32 probers, who mostly have nothing urgent.
+Two clusters of one build ran side by side, one with the `bench` and probers of `eec6226d`, which know no beat. Events are looked for every half second.
+
+| Mean `detect_s`, one run each | With the beat | Without |
+|---|---|---|
+| Every result waits for the next beat | 4.7, of 12 links | 4.3, of 12 |
+| Only routes do, and a call gets back in step by going early | 4.0, of 14 | 4.4, of 13 |
+
+Neither difference is beyond the noise, but the first had a cause. So the second is what is kept. A calm shard has more entries for it than were counted above, and how many was not measured. In an event every beat has a call anyway.
 
 ### Short calls in HTTP/1
 
@@ -100,7 +107,8 @@ But they made 3,990 from the first event to the end, so it does not raise what a
 
 **Moving a line's deadline once a second** would have saved 2% of a call, and dropped a stalled client after 29 s.
 
-PGO
+**Profile-guided optimisation.** The profile was of real servers, mostly of `eec6226d`, and so as stale as a committed one would soon be. An eighth of the full size for 70 s took `eval` 142.3 s of CPU for 143.6, side by side, with the same decisions.
+Each new profile has every package compiled again, the standard library too. That took about 13 minutes of a core, and 1.5 GB of cache. We guess that the planner waits for memory, which inlining does not help.
 
 ## With faults
 
@@ -109,7 +117,7 @@ PGO
 | | Reads: typical; p99, ms | Refused | `longest_pause_s` | `detect_s`, both beside a fault | Broken |
 |---|---|---|---|---|---|
 | `eec6226d` | 26; 156 | none | 1.4 | 3.1, 3.7 | nothing |
-| With all of this, and other savings | 13; 91 | none | 1.2 | **4.1, 4.6** | **`reissued_probes` is 1** |
+| With this, when every result waited for the beat, and other savings | 13; 91 | none | 1.2 | **4.1, 4.6** | **`reissued_probes` is 1** |
 
 Two traces for one undo were ordered in one term, and the second while the first was in hand. The catalog's leader had just been cut off one way.
 **The cause was not found.** By reading, `Leader.trace` asks again 6 s after an order, though one that began late may still be running. That is older than these changes, and nothing shows that it was what happened.
