@@ -315,3 +315,21 @@ func TestNamedPathsAreAskedOfTheirOwnShardsAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestPagesOfNamedPathsHoldEachOnce(t *testing.T) {
+	w := newWorld(t)
+	req := &api.ListPathsRequest{}
+	for vp := range vps {
+		for d := range 2 {
+			req.Only = append(req.Only, &api.PathKey{VantagePoint: string(vpName(vp)), Destination: dest(d).String()})
+		}
+	}
+	whole := listAll(query.New(w.still()), req)
+	want(t, "paths", len(whole), len(req.GetOnly()))
+	for size := range uint32(len(whole)) {
+		req.PageSize, req.PageToken = size+1, ""
+		if got := listAll(query.New(w.still()), req); !slices.EqualFunc(got, whole, func(a, b *api.Path) bool { return proto.Equal(a, b) }) {
+			t.Errorf("%d a page: got %v, want %v", size+1, got, whole)
+		}
+	}
+}

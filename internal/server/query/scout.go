@@ -85,7 +85,8 @@ func (s *scout) ask(page pageQuestion) (part *api.ListPathsResponse, err error) 
 	if s.named != nil && !s.named[index] {
 		return &api.ListPathsResponse{}, s.unlocated
 	}
-	if _, asked := s.ahead[index]; !asked {
+	fromStart := page.From == position{Shard: index} // a shard that is asked ahead answers from its start
+	if _, asked := s.ahead[index]; !asked && fromStart {
 		if err := s.lookAhead(page); err != nil {
 			return nil, err
 		}
@@ -100,7 +101,7 @@ func (s *scout) ask(page pageQuestion) (part *api.ListPathsResponse, err error) 
 	if s.reached.shards == s.whole && s.found <= pathsAtOnce {
 		s.reached = extent{s.whole + 1, page.Size}
 	}
-	if page.From == (position{Shard: index}) {
+	if fromStart {
 		s.whole, s.found = s.whole+1, s.found+len(part.GetPaths())
 	}
 	return part, nil
