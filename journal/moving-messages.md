@@ -85,7 +85,7 @@ Two clusters of one build ran side by side, one with the `bench` and probers of 
 | Every result waits for the next beat | 4.7, of 12 links | 4.3, of 12 |
 | Only routes do, and a call gets back in step by going early | 4.0, of 14 | 4.4, of 13 |
 
-Neither difference is beyond the noise, but the first had a cause. So the second is what is kept. A calm shard has more entries for it than were counted above, and how many was not measured. In an event every beat has a call anyway.
+Neither difference is beyond the noise, but the first had a cause. So the second is what is kept. **It gives back nearly half of the saving in entries:** `load.yaml` then had 101 a second and 2,100 writes, in one run. At full size nearly every beat of an event has a call anyway, so less should be lost there.
 
 ### Short calls in HTTP/1
 
@@ -107,7 +107,7 @@ But they made 3,990 from the first event to the end, so it does not raise what a
 
 **Moving a line's deadline once a second** would have saved 2% of a call, and dropped a stalled client after 29 s.
 
-**Profile-guided optimisation.** The profile was of real servers, mostly of `eec6226d`, and so as stale as a committed one would soon be. An eighth of the full size for 70 s took `eval` 142.3 s of CPU for 143.6, side by side, with the same decisions.
+**Profile-guided optimisation.** The profile was of real servers, mostly of `eec6226d`, and so as stale as a committed one would soon be. An eighth of the full size for 70 s took `eval` 142.3 s of CPU for 143.6, side by side, with the same decisions. Real servers took 0.53 cores for 0.55, in one run each, but that build also had the stricter beat.
 Each new profile has every package compiled again, the standard library too. That took about 13 minutes of a core, and 1.5 GB of cache. We guess that the planner waits for memory, which inlining does not help.
 
 ## With faults
