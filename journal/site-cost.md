@@ -25,6 +25,7 @@ Each run had a machine of its own. Those differ in speed by a third or so, and a
 | `false_changed`; `false_degradations` | 2; 2 | **9**; 0 |
 
 Seeds 72101 to 72103 ran before the slicing, the array of classes and the resting of whole vantage points. All six ran before the draw of doubts.
+With that, seeds 72101, 72104 and 72106 reached 13 of 15 against 11, in 675 s against 1,506.
 
 ## Two wrong guesses
 
@@ -73,7 +74,8 @@ Patience replaces the 400 refusals a second that [a large event](aiming.md) was 
 
 ## Wrong answers
 
-Eight of the nine `false_changed` were in one event, and six at one vantage point. They were not traced to a cause. Three other builds had 2 or 3 on that seed.
+Eight of the nine `false_changed` were in one event, and six at one vantage point. They were not traced to a cause. Four other builds had 2 or 3 on that seed, and the last of this work none.
+That last build had one on seed 72106, and **a `false_verified` of 13** on seed 72101: a background event served paths to one origin as measured, by probes from up to 18 s before it could have begun. That was not traced either.
 
 The slice had a `false_verified` of 72 on seed 1, and one `false_undone` on seed 2, where it had had none. In the first the peering's event had begun with a part of the de-peering, 3 s before the peering.
 In the second, 574 of the peering's paths became an event of their own after 77 s, which was closed 1.5 s after it was shown. Neither is the work of sampling, as far as `--explain` shows, but neither was followed further.
