@@ -54,6 +54,8 @@ The allowances are what a server that is short of cores may now lose to reads be
 
 We judged one other way by reading. If each server wrote a whole page from its own shards and the first cut it, a page would take one round with no hint. But a cut page's token names a path, which costs the next page a round, and up to four pages are written for one.
 
+**Checks on real servers,** one run each. [`faults.yaml`](growing-with-the-cluster/faults.yaml) on 32 shards broke no promise and refused none of 56,000 reads. Three servers of 0.5.0 beside three of these, with 24 shards in three copies, gave the same pages, tokens, counts and rankings at every server.
+
 ## Kept predictions
 
 We took the same first pages and popular paths for most of the predicting. **That was wrong.** On an eighth of `bad-day.yaml` most of it is `bench`'s own scoring, which reads 2,000 named paths of each event again and again, and the alerts' samples.
