@@ -118,9 +118,10 @@ Each new profile has every package compiled again, the standard library too. Tha
 |---|---|---|---|---|---|
 | `eec6226d` | 26; 156 | none | 1.4 | 3.1, 3.7 | nothing |
 | With this, when every result waited for the beat, and other savings | 13; 91 | none | 1.2 | **4.1, 4.6** | **`reissued_probes` is 1** |
+| As it is now | 14; 109 | none | 1.3 | **4.1,** 3.6 | nothing |
 
-Two traces for one undo were ordered in one term, and the second while the first was in hand. The catalog's leader had just been cut off one way.
-**The cause was not found.** By reading, `Leader.trace` asks again 6 s after an order, though one that began late may still be running. That is older than these changes, and nothing shows that it was what happened.
+In the second run, two traces for one undo were ordered in one term, and the second while the first was in hand. The catalog's leader had just been cut off one way.
+**The cause was not found, and the third run does not show that it is gone.** By reading, `Leader.trace` asks again 6 s after an order, though one that began late may still be running. That is older than these changes, and nothing shows that it was what happened.
 
 ## Threads
 
