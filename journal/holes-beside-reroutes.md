@@ -53,6 +53,19 @@ On seed 72106 the hole was shown after 10 s and reached after 11, as before, and
 
 With 20 vantage points, the hole's precision on seeds 6 and 86001 was 1.00 and 0.99, against 0.51 and 0.59 for release 0.5.0. With 8, it was shown after 10, 13, 14 and 22 s, against 11, 16, 18 and 24 just before. Those runs had only part of the change.
 
+Nine small drawn scenarios (`eval --draw 88003`, and every fourth to 88035) ran before and after this and the two fixes to repairs, [the next failure](bugs/failure-after-repair-missed.md) and [false rounds](bugs/imports-reopen-event.md):
+
+| | Before | After |
+|---|---|---|
+| The four holes are shown after | 12, 17, 18, 41 s | 14, 15, 17.5, 19.5 s |
+| Events reached, of 58; never shown | 45; 3 | 43; 2 |
+| Runs with a wrong answer | 6 | 6 |
+| False events; false completions; repairs called unseen | 1; 1; 3 | 0; 0; 0 |
+| Late closings; repairs shown as events | 3; 1 | 7; 3 |
+| Duplicates | 20 | 26 |
+
+The last two rows are worse, and nine runs cannot say whether that is chance. The seven late ones had 13 to 2,566 paths each, and none was a hole's.
+
 **Cost.** A vantage point spends up to 13% of its budget on silences while it has them, and a failing link's brief silences are traced too.
 
 ## What is left

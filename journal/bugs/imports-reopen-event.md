@@ -17,6 +17,7 @@ The tests for stale imports asked whether the *stored* route was one, which afte
 
 At full size, on three seeds of `bad-day.yaml` for 240 s, the first two steps reached the same 13 events of 15. The runs before had one repair shown as an event, one false event and one late closing, and these had none. Any change redraws a run, so that is weak evidence.
 Three runs with all steps had no second round either. But two had a late closing, two a repair called unseen, and one a new event of 500 paths 75 s after a repair, with 8 paths falsely `changed`. Those were not traced.
+Two of those seeds also ran without this fix. On 72104 the wrong answers were the same, and the peering's own event of 81,000 paths never closed. On 72106, which had the new event, there was then no such event and no repair called unseen. That run differs long before any repair.
 
 **Also mended.** A link that failed again was a new event if the roll call happened to take the next hop for its site, and that hop had stayed in use the first time. The same paths have left both, so it is now the next round either way.
 
