@@ -32,7 +32,7 @@ That is 3 to 6 s of those 275. This is an estimate, and we did not count the loo
 ## What each step gains
 
 The first step changes no decision, and passed the gate. It was not timed alone.
-`day.yaml` is [that of the bids](bids/day.yaml), in two shards. Cells give the search's CPU seconds in `eval`, and its share. The machines differed and were shared, and the later builds have others' savings too, so the shares flatter us less than the seconds.
+`day.yaml` is [that of the bids](bids/day.yaml), in two shards. Cells give the search's CPU seconds in `eval`, and its share. The machines differed and were shared, and the later builds have others' savings too, so the seconds flatter this work, and the shares do it too little credit.
 
 | Build | Full size, 72101 to 72103 | Full size, 72104 to 72106 | `day.yaml`, for each run |
 |---|---|---|---|
@@ -56,7 +56,7 @@ The rows of `day.yaml` have 24, 9, 6, 24 and 18 seeds, so its third and fourth d
 **The four more events are probably chance.** All four had been missed for their grouping, and any change of random numbers flips a tenth of those verdicts.
 **The two false events may not be.** Each began after 50 s and had under 900 paths. Other builds of that day had 2 in 34 runs, with the same look. Their cause was not traced.
 The builds in between had `wrong_places` 3 and `false_complete` 1 in 39 short days, against none in 24. The last was a black hole whose paths a peering had taken.
-FINAL
+The build that was merged also has the two fixes below, and another change to black holes. On seeds 72101, 72103 and 72105 it reached **11 of 15 against 13**, with no wrong answer, so neither false event came again. Three misses listed other events' paths, and the peering of 72101 had a recall of 0.983, against 0.977. Over all nine runs that is 41 of 45, against 39.
 
 New random numbers also made two stories fail, for causes that were there before: [a starved batch](bugs/batch-starved-by-writes.md), and [a refusal left on a dark route](bugs/refusal-left-on-a-dark-route.md).
 
@@ -67,7 +67,8 @@ We meant to spend what was freed on them, and found little that more probes woul
 - **A narrow event already has its vantage point.** At full size it gets 207 to 230 probes of 300 a second while it has a backlog, and the watch keeps its least, 59. Alone, 80 to 87% of the rest are first samples. "Under half" counted only the probes on paths that had moved, and a shift moves about half of the origins that must be asked.
 - **The stalls are of grouping.** Of the four misses in 30, two had listed another event's paths. The peering that stalled at 0.977 lacked 1,577 paths that another event reported, and 6 at no site. The shift that stalled at 0.981 lacked 3,755 and 172.
 - **Some paths at no site cannot be found.** A de-peering lacked 846 to one origin, whose stale imports had the detour already.
-- REACHPATCH
+- [A patch](lazy-search/likeliest-first.patch) has two parts of [the bids](bids.md): the hops around the sites give way, and an origin's first mismatch is traced first. It compiles, and there was no time to measure it.
+- **A rehash becomes an event of its own** when a roll call shows it plainly, which is why `TestFlowsThatAreRehashedBetweenTheOtherWaysAreFound` fails on about one seed in four, as it did on one in five before. [A patch](lazy-search/rehash-joins.patch) gives such a site to the event that it resembles, and then all 40 seeds pass. It has not run at full size.
 
 ## Wrong guesses
 

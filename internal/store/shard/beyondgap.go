@@ -75,8 +75,12 @@ func (v *VantagePoint) GapBefore(d routeset.Dest) (gap route.Route, by route.Add
 		if gap = c[i-1].route; c[i].how != changed {
 			continue
 		}
-		if route.BreaksBeyondGap(gap, c[i].route) {
-			return gap, c[i].route.Last(), alike(gap, stored)
+		broken := c[i].route
+		if broken.Stop == route.Dark { // a trace that met the repair may have kept the refusal's hop
+			broken.Stop = route.Unreachable
+		}
+		if route.BreaksBeyondGap(gap, broken) {
+			return gap, broken.Last(), alike(gap, stored)
 		}
 		if gap.Stop == route.Gap && refused && slices.Equal(gap.Hops, stored.Hops) {
 			return gap, gap.Last(), true // the last hop itself has refused
