@@ -14,23 +14,34 @@ import (
 // An alert's routes share mostOtherFeeds, since all alerts are written at each change of any. Each may keep leastOtherFeeds.
 const mostOtherFeeds, leastOtherFeeds = 2048, 4
 
-// OtherFeed is one that a route is not followed at. Since and Unseen are as in ForeignRoute.
+// OtherFeed is one that a route is not followed at. Its times are as in ForeignRoute.
 type OtherFeed struct {
-	Feed   asn.Feed   `cbor:"1,keyasint"`
-	Since  route.Time `cbor:"2,keyasint"`
-	Unseen route.Time `cbor:"3,keyasint,omitempty"`
+	Feed     asn.Feed   `cbor:"1,keyasint"`
+	Since    route.Time `cbor:"2,keyasint"`
+	Unseen   route.Time `cbor:"3,keyasint,omitempty"`
+	PeerDown route.Time `cbor:"4,keyasint,omitempty"`
+}
+
+func (r *ForeignRoute) ownFeed() OtherFeed {
+	return OtherFeed{r.Stray.From, r.Since, r.Unseen, r.PeerDown}
 }
 
 // awaited reports whether a feed in which the route is not found may still have it.
 func (o *OtherFeed) awaited(survey *Survey) bool {
 	o.Unseen = cmp.Or(o.Unseen, survey.At)
-	return survey.Lacking(o.Feed, survey.At.Sub(o.Since)) == asn.Unseen && survey.At.Sub(o.Unseen) < routerAwaited
+	standing := survey.Lacking(o.Feed, survey.At.Sub(o.Since))
+	if standing == asn.PeerDown {
+		o.PeerDown = cmp.Or(o.PeerDown, survey.At)
+		return survey.At.Sub(o.PeerDown) < peerAwaited
+	}
+	o.PeerDown = 0
+	return standing == asn.Unseen && survey.At.Sub(o.Unseen) < routerAwaited
 }
 
 // noteOthers takes the route as a survey has found it, and keeps so many.
 func (r *ForeignRoute) noteOthers(survey *Survey, found foreign.Stray, most int) {
 	var others []OtherFeed
-	for _, o := range append(slices.Clip(r.Others), OtherFeed{r.Stray.From, r.Since, r.Unseen}) {
+	for _, o := range append(slices.Clip(r.Others), r.ownFeed()) {
 		if has := slices.Contains(found.Also, o.Feed); o.Feed != found.From && (has && o.Unseen == 0 || !has && o.awaited(survey)) {
 			others = append(others, o)
 		}
@@ -51,8 +62,9 @@ func (r *ForeignRoute) passToOther(survey *Survey) {
 			others = append(others, o)
 		}
 	}
-	if own := (OtherFeed{r.Stray.From, r.Since, r.Unseen}); len(others) > 0 && !own.awaited(survey) {
-		r.Stray.From, r.Since, r.Unseen, others = others[0].Feed, others[0].Since, others[0].Unseen, others[1:]
+	if own := r.ownFeed(); len(others) > 0 && !own.awaited(survey) {
+		next := others[0]
+		r.Stray.From, r.Since, r.Unseen, r.PeerDown, others = next.Feed, next.Since, next.Unseen, next.PeerDown, others[1:]
 	}
 	r.Others = others
 }

@@ -42,6 +42,8 @@ type lifeOfPath struct {
 	imported        bool
 	// atStart is set if it was not on its old route as the window began.
 	atStart *api.Route
+	// atEnd is its route as the window ended, and returned the one by which it came back from the event, if a story needs those.
+	atEnd, returned *api.Route
 }
 
 // story is a cluster with one vantage point, one window and at most one event.
@@ -70,8 +72,14 @@ func (*story) Lapses(context.Context, *api.PathFilter, route.Time) (map[route.VP
 	return nil, nil
 }
 
-func (*story) GetHistory(context.Context, *api.GetHistoryRequest) (*api.GetHistoryResponse, error) {
-	return &api.GetHistoryResponse{}, nil
+func (s *story) GetHistory(_ context.Context, req *api.GetHistoryRequest) (*api.GetHistoryResponse, error) {
+	res := &api.GetHistoryResponse{}
+	for _, p := range s.paths {
+		if p.returned != nil && p.dest == req.GetDestination() {
+			res.Changes = append(res.Changes, &api.Change{EventId: 1, Previous: p.moved, Route: p.returned})
+		}
+	}
+	return res, nil
 }
 
 func (s *story) ListEvents(context.Context, *api.ListEventsRequest) (*api.ListEventsResponse, error) {
@@ -98,6 +106,8 @@ func (s *story) ListPaths(_ context.Context, req *api.ListPathsRequest) (*api.Li
 		out := &api.Path{VantagePoint: "ams", Destination: p.dest, Route: p.now, Current: new(true), Imported: p.imported}
 		if req.GetEventId() != 0 {
 			out = &api.Path{VantagePoint: "ams", Destination: p.dest, OldRoute: p.old, NewRoute: p.moved}
+		} else if p.atEnd != nil && wire.Time(req.GetAt()) >= wire.TracedAt(p.atEnd) {
+			out.Route = p.atEnd
 		} else if req.GetAt() != nil {
 			out.Route = cmp.Or(p.atStart, p.old)
 		}

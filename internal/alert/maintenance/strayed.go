@@ -30,6 +30,8 @@ const (
 type stray struct {
 	path     *api.Path
 	everyday bool
+	// seen is when it was traced on its detour, if it was there as the window ended.
+	seen route.Time
 }
 
 // addStrayed adds the paths that crossed the work as it began, and have got through by another way since it ended.
@@ -62,9 +64,22 @@ func (d *Keeper) addStrayed(ctx context.Context, w *work, now route.Time) error 
 	if err := d.EachAsItWas(ctx, paths, wire.Time(w.GetStart()), func(p, then *api.Path) { p.OldRoute = then.GetRoute() }); err != nil {
 		return err
 	}
-	away := func(p, then *api.Path) bool {
-		way := host.HopsOf(then.GetRoute())
-		return !way.Stop.Broken() && !recovery.SameWay(p.GetOldRoute(), then.GetRoute()) && w.left(p.GetVantagePoint(), host.HopsOf(p.GetOldRoute()), way)
+	detoured := func(p, then *api.Path) bool {
+		old, way := host.HopsOf(p.GetOldRoute()), host.HopsOf(then.GetRoute())
+		return route.ReachOf(old, way) != route.Short && !recovery.SameWay(p.GetOldRoute(), then.GetRoute()) && w.left(p.GetVantagePoint(), old, way)
+	}
+	awayAtEnd := map[*api.Path]route.Time{}
+	if err := d.EachAsItWas(ctx, paths, min(end, now), func(p, was *api.Path) {
+		if detoured(p, was) {
+			awayAtEnd[p] = wire.TracedAt(was.GetRoute())
+		}
+	}); err != nil {
+		return err
+	}
+	seenAway := map[*api.Path]bool{}
+	away := func(p, then *api.Path) bool { // that its detour breaks does not bring it back
+		seenAway[p] = detoured(p, then) || (seenAway[p] || awayAtEnd[p] != 0) && wire.Broken(then.GetRoute())
+		return seenAway[p]
 	}
 	if counted := end.Add(alert.CountWithin); counted < now { // whatever has moved them since is another matter
 		var then []*api.Path
@@ -84,14 +99,14 @@ func (d *Keeper) addStrayed(ctx context.Context, w *work, now route.Time) error 
 	}
 	return d.EachAsItIs(ctx, paths, func(p, is *api.Path) {
 		vp, traced := p.GetVantagePoint(), wire.TracedAt(is.GetRoute())
-		if is.GetImported() || !away(p, is) || slices.ContainsFunc(theirs[host.PlaceOf(p)], func(r *api.Route) bool { return recovery.SameWay(r, is.GetRoute()) }) {
+		if !away(p, is) || slices.ContainsFunc(theirs[host.PlaceOf(p)], func(r *api.Route) bool { return recovery.SameWay(r, is.GetRoute()) }) {
 			return
 		}
-		p.NewRoute, p.Current = is.GetRoute(), new(traced > min(end, now) && now.Sub(traced) < alert.CountWithin)
+		p.NewRoute, p.Current = is.GetRoute(), new(!is.GetImported() && traced > min(end, now) && now.Sub(traced) < alert.CountWithin)
 		if w.strayed[vp] == nil {
 			w.strayed[vp] = map[string]stray{}
 		}
-		w.strayed[vp][p.GetDestination()] = stray{p, busy[p] && !w.goesRound(p)}
+		w.strayed[vp][p.GetDestination()] = stray{p, busy[p] && !w.goesRound(p), awayAtEnd[p]}
 	})
 }
 

@@ -45,3 +45,36 @@ func TestAPathThatAnEarlierEventHadPutOnTheWorkMayGoHome(t *testing.T) {
 		t.Errorf("the count is {%v}", got)
 	}
 }
+
+func TestAPathThatIsLeftOnADetourIsNotBackWhateverElseBefallsIt(t *testing.T) {
+	stopped := func(r *api.Route, stop api.Stop) *api.Route {
+		r.Stop = stop
+		return r
+	}
+	for name, befall := range map[string]func(*story, *lifeOfPath){
+		"the detour breaks after the end": func(s *story, p *lifeOfPath) {
+			p.now = stopped(hosttest.Way(s.Now.Add(70*time.Second), detourWay[:2]...), api.Stop_STOP_DARK)
+		},
+		"its detour is imported": func(_ *story, p *lifeOfPath) { p.imported = true },
+		"a firewall has always refused it": func(s *story, p *lifeOfPath) {
+			p.old = stopped(hosttest.Way(1, 2, 3, 4, 5), api.Stop_STOP_UNREACHABLE)
+			p.now = stopped(hosttest.Way(s.Now.Add(70*time.Second), 2, 13, 4, 5), api.Stop_STOP_UNREACHABLE)
+		},
+		"it had come back from the window's event": func(s *story, p *lifeOfPath) {
+			p.moved = hosttest.Way(s.Now.Add(-50*time.Second), detourWay...)
+			s.event = &api.Event{
+				Id: 1, Round: 1, Status: api.EventStatus_EVENT_STATUS_UNDONE, BeganAt: p.moved.GetMeasuredAt(), ClosedAt: wire.Stamp(s.Now.Add(-30 * time.Second)),
+			}
+			p.returned = hosttest.Way(s.Now.Add(-30*time.Second), usualWay...)
+		},
+	} {
+		s := newStory(t, 20)
+		for _, p := range s.paths[:3] {
+			p.atEnd, p.now = s.way(detourWay), s.way(detourWay)
+			befall(s, p)
+		}
+		if got := s.end(); got.GetPaths() != 3 {
+			t.Errorf("%s, and the count is {%v}", name, got)
+		}
+	}
+}

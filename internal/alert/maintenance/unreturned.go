@@ -218,7 +218,10 @@ func (d *Keeper) moved(ctx context.Context, w *work, vp string, events []*api.Ev
 		err := d.EachPath(ctx, req, func(p *api.Path) {
 			if !wider || w.mayHaveMoved(e, p) {
 				its = append(its, p)
-				delete(w.strayed[vp], p.GetDestination())
+				// The event speaks for it, unless it was seen away after that was undone.
+				if undone := recovery.UndoneAt(e); undone == 0 || w.strayed[vp][p.GetDestination()].seen <= undone {
+					delete(w.strayed[vp], p.GetDestination())
+				}
 			}
 		})
 		if err == nil && (recovery.UndoneAt(e) != 0 || e.GetFromIgp()) {

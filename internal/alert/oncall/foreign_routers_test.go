@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"changewatch.dev/changewatch/internal/alert"
 	"changewatch.dev/changewatch/internal/route/asn"
@@ -52,4 +53,19 @@ func TestAForeignRouteLastsWhileASecondRouterThatHadItIsAway(t *testing.T) {
 			b.expect("opened closed")
 		})
 	}
+}
+
+func TestAForeignRouteAwaitsASecondRoutersPeer(t *testing.T) {
+	b, second := newEdge(t, alert.Config{}), asn.Feed{Router: netip.MustParseAddr("192.0.2.9"), Peer: transit.Peer}
+	b.announce("198.19.0.0/25", 5, 666)
+	b.announce("198.19.0.0/25", 5, 666)
+	b.found.Routes[1].From, b.found.Routers, b.found.Whole = second, append(b.found.Routers, second.Router), append(b.found.Whole, second)
+	b.pass(6 * surveyEvery)
+	b.found.Routes, b.found.Whole, b.found.Down = b.found.Routes[:1], b.found.Whole[:len(b.found.Whole)-1], []asn.Feed{second}
+	b.pass(time.Minute)
+	b.found.Routes = nil // the first withdraws it
+	b.pass(8 * time.Minute)
+	b.expect("opened")
+	b.pass(time.Minute + 4*surveyEvery)
+	b.expect("opened closed")
 }
