@@ -54,6 +54,8 @@ var issues = map[string]show{
 	"rehashed-flows-missed":      goTest("internal/plan", "TestRehashedFlowsAreAlwaysFound"),
 	"small-failure-unseen":       goTest("internal/plan", "TestASmallFailureOnALargeOpenEventsPathsIsShown"),
 	"long-link-stays-slow":       goTest("internal/quality", "TestALongLinkEndsByItsRepairThoughItsWaysAreNew"),
+	"fault-only-an-update":       goTest("internal/alert/oncall", "TestEachOfTwoPortsThatOutlastTheirWindowsPages"),
+	"two-windows-one-router":     goTest("internal/alert/oncall", "TestTwoPortsThatAreDownAsPlannedPageNobody"),
 	"aggregate-called-foreign":   goTest("internal/alert/oncall", "TestACustomersAggregateIsNotForeign"),
 	"slow-link-blamed-early":     goTest("internal/quality", "TestFewProbesBlameNoHealthyLink"),
 
