@@ -68,7 +68,7 @@ We meant to spend what was freed on them, and found little that more probes woul
 - **The stalls are of grouping.** Of the four misses in 30, two had listed another event's paths. The peering that stalled at 0.977 lacked 1,577 paths that another event reported, and 6 at no site. The shift that stalled at 0.981 lacked 3,755 and 172.
 - **Some paths at no site cannot be found.** A de-peering lacked 846 to one origin, whose stale imports had the detour already.
 - [A patch](lazy-search/likeliest-first.patch) has two parts of [the bids](bids.md): the hops around the sites give way, and an origin's first mismatch is traced first. It compiles, and there was no time to measure it.
-- **A rehash becomes an event of its own** when a roll call shows it plainly, which is why `TestFlowsThatAreRehashedBetweenTheOtherWaysAreFound` fails on about one seed in four, as it did on one in five before. [A patch](lazy-search/rehash-joins.patch) gives such a site to the event that it resembles, and then all 40 seeds pass. It has not run at full size.
+- **A rehash became an event of its own** when a roll call showed it plainly. [That is fixed](bugs/rehash-founds-an-event.md).
 
 ## Wrong guesses
 

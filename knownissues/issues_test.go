@@ -51,7 +51,6 @@ var issues = map[string]show{
 	"repair-unwatched-for-days":  goTest("internal/plan", "TestAFailureThatWasMendedWhileItsOnlyProberWasAwayForDaysIsUndone"),
 	"partial-repair-new-event":   goTest("internal/plan", "TestThePathsThatAPartialRepairLeavesAwayAreNoNewEvent"),
 	"new-leader-gives-no-orders": goTest("internal/plan", "TestANewLeadersFirstDecisionDoesNotWaitForALargeAtlas"),
-	"rehashed-flows-missed":      goTest("internal/plan", "TestRehashedFlowsAreAlwaysFound"),
 	"small-failure-unseen":       goTest("internal/plan", "TestASmallFailureOnALargeOpenEventsPathsIsShown"),
 	"long-link-stays-slow":       goTest("internal/quality", "TestALongLinkEndsByItsRepairThoughItsWaysAreNew"),
 	"fault-only-an-update":       goTest("internal/alert/oncall", "TestEachOfTwoPortsThatOutlastTheirWindowsPages"),

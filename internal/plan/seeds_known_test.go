@@ -27,8 +27,3 @@ func TestAShiftOnADetourIsAlwaysShown(t *testing.T) {
 	onSeeds(t, 12)
 	TestPathsThatGoHomeAreNotTakenForAShiftOnTheirDetour(t)
 }
-
-func TestRehashedFlowsAreAlwaysFound(t *testing.T) {
-	onSeeds(t, 15)
-	TestFlowsThatAreRehashedBetweenTheOtherWaysAreFound(t)
-}

@@ -33,3 +33,7 @@ func TestRationedRefusalsOfSilentDestinationsAreMendedOnSixtySeeds(t *testing.T)
 func TestALargeImportIsNotCurrentOnTwelveSeeds(t *testing.T) {
 	playOn(t, 12, map[string]func(*testing.T){"import": TestALargeImportDuringAnEventOfManySitesTakesSeveralDecisions})
 }
+
+func TestRehashedFlowsAreAlwaysFound(t *testing.T) {
+	playOn(t, 15, map[string]func(*testing.T){"rehash": TestFlowsThatAreRehashedBetweenTheOtherWaysAreFound})
+}
