@@ -134,6 +134,22 @@ func (a *looker) traceForPanel(now route.Time, d routeset.Dest, done func(route.
 	a.v.Urge(a.panelTrace(now, d, done))
 }
 
+// traceForAll asks for a trace that speaks for all the looks after it. So where looks have queued up for seconds,
+// one goes ahead of them and no other follows. It keeps in queued when the one that is awaited was asked for.
+func (a *looker) traceForAll(now route.Time, d routeset.Dest, queued *route.Time, done func(route.Time, *route.Trace)) {
+	swamped := a.v.Swamped()
+	if swamped && now.Sub(*queued) < spend.JobLife {
+		return
+	}
+	*queued = now
+	job := a.panelTrace(now, d, func(now route.Time, t *route.Trace) {
+		*queued = 0
+		done(now, t)
+	})
+	job.Ahead = swamped
+	a.v.Urge(job)
+}
+
 // panelTrace costs more looks than one.
 func (a *looker) panelTrace(now route.Time, d routeset.Dest, done func(route.Time, *route.Trace)) spend.Task {
 	a.v.ChargeTrace()

@@ -5,7 +5,6 @@ import (
 
 	"changewatch.dev/changewatch/internal/plan/cause"
 	"changewatch.dev/changewatch/internal/plan/site"
-	"changewatch.dev/changewatch/internal/plan/spend"
 	"changewatch.dev/changewatch/internal/plan/term"
 	"changewatch.dev/changewatch/internal/route"
 	"changewatch.dev/changewatch/internal/store/event"
@@ -42,14 +41,7 @@ func (a *looker) foundAtSite(now route.Time, t *site.Part, d routeset.Dest) {
 	if now.Sub(e.belied) >= term.VouchLife {
 		e.Stir(now)
 	}
-	// One trace bears out all the looks after it. So where looks have queued up for seconds, one goes ahead of them and no other follows.
-	swamped := a.v.Swamped()
-	if swamped && now.Sub(e.vouching) < spend.JobLife {
-		return
-	}
-	e.vouching = now
-	job := a.panelTrace(now, d, func(now route.Time, trace *route.Trace) {
-		e.vouching = 0
+	a.traceForAll(now, d, &e.vouching, func(now route.Time, trace *route.Trace) {
 		if r := trace.Route; a.onlyPasses(d, r) {
 			e.vouched, e.belied = 0, now
 			e.looked(now, false)
@@ -58,6 +50,4 @@ func (a *looker) foundAtSite(now route.Time, t *site.Part, d routeset.Dest) {
 			back(now)
 		}
 	})
-	job.Ahead = swamped
-	a.v.Urge(job)
 }

@@ -19,6 +19,8 @@ import (
 type proof struct {
 	seen       bool
 	at, sought route.Time
+	// awaited is when the trace that has yet to come was queued.
+	awaited route.Time
 	// doubtful holds the paths that were answered, and may never have moved.
 	doubtful map[scene.Path]bool
 }
@@ -88,7 +90,7 @@ func (a *looker) seekProof(now route.Time, d routeset.Dest) {
 	const every = time.Second / 2
 	if p := &a.e.proof; !p.seen && a.e.Opened != 0 && now.Sub(p.sought) >= every {
 		p.sought = now
-		a.traceForPanel(now, d, func(route.Time, *route.Trace) {})
+		a.traceForAll(now, d, &p.awaited, func(route.Time, *route.Trace) {})
 	}
 }
 
