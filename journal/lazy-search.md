@@ -82,4 +82,4 @@ The profile is flat. Of the 542 s, ordering looks has 97, listing 102, mismatche
 - **Fewer looks would save most.** Two in five go to the other hops of the sites' ASes, at a fixed chance of 5%, and what they find through triage has never been counted.
 - **An event of a few hundred paths searches as hard as one of a million,** and a bad day has a dozen of those.
 - The audit still gathers every candidate, to count them.
-- With these random numbers `TestAChangeHasItsFateThoughTheTestOfABalancerIsHeldUp` has a `false_unseen`: the link `e3` closes as `repair_unseen` 11.5 s after its repair. The cause was not traced.
+- With these random numbers `TestAChangeHasItsFateThoughTheTestOfABalancerIsHeldUp` had a `false_unseen`: the link `e3` closed as `repair_unseen` 11.5 s after its repair. [That is fixed](bugs/proof-behind-the-looks.md).
