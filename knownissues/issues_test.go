@@ -51,6 +51,8 @@ var issues = map[string]show{
 	"repair-unwatched-for-days":  goTest("internal/plan", "TestAFailureThatWasMendedWhileItsOnlyProberWasAwayForDaysIsUndone"),
 	"partial-repair-new-event":   goTest("internal/plan", "TestThePathsThatAPartialRepairLeavesAwayAreNoNewEvent"),
 	"new-leader-gives-no-orders": goTest("internal/plan", "TestANewLeadersFirstDecisionDoesNotWaitForALargeAtlas"),
+	"slow-server-next-in-line":   goTest("internal/lab/chaos", "TestWhoTakesOverBesideASlowServerWasNextInLine"),
+	"list-of-events-times-out":   goTest("internal/alert/impact", "TestAPageOfEventsIsAnsweredInTimeIfEachOfThemIs"),
 	"small-failure-unseen":       goTest("internal/plan", "TestASmallFailureOnALargeOpenEventsPathsIsShown"),
 	"long-link-stays-slow":       goTest("internal/quality", "TestALongLinkEndsByItsRepairThoughItsWaysAreNew"),
 	"fault-only-an-update":       goTest("internal/alert/oncall", "TestEachOfTwoPortsThatOutlastTheirWindowsPages"),
