@@ -36,8 +36,21 @@ func (c *Core) inherited(term probe.Term) (dests []route.Addr) {
 	return dests
 }
 
+// unanswered tells the leader which requests it need not order again.
+func (c *Core) unanswered() (ids []probe.OrderID) {
+	c.eachInLines(probe.Request, probe.Request, func(o *probe.Order) {
+		if o.AnswersRequest() {
+			ids = append(ids, o.ID)
+		}
+	})
+	return ids
+}
+
 // eachInHand visits the orders that are queued or under way.
-func (c *Core) eachInHand(visit func(*probe.Order)) {
+func (c *Core) eachInHand(visit func(*probe.Order)) { c.eachInLines(0, lines-1, visit) }
+
+// eachInLines is eachInHand without those that wait in other lines.
+func (c *Core) eachInLines(first, last probe.Purpose, visit func(*probe.Order)) {
 	for _, j := range c.jobs {
 		if visit(&j.order); j.tracer != nil {
 			for _, held := range c.tracing[j.order.Dest] {
@@ -45,7 +58,7 @@ func (c *Core) eachInHand(visit func(*probe.Order)) {
 			}
 		}
 	}
-	for p := range c.waiting {
+	for p := first; p <= last; p++ {
 		for i := range c.waiting[p].len() {
 			visit(&c.waiting[p].at(i).Order)
 		}

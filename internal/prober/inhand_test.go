@@ -48,3 +48,24 @@ func TestANewLeaderHearsOfAnEarlierOnesTraceUntilItHasTheResult(t *testing.T) {
 		t.Error("the trace never ended")
 	}
 }
+
+func TestARequestIsNamedUntilItsResultIsSent(t *testing.T) {
+	w := newWorld(t, plain)
+	w.checks(1200, probe.Reach, 3)
+	w.order(probe.Order{Kind: probe.Trace, Purpose: probe.Request})
+	w.order(probe.Order{Kind: probe.Trace, Purpose: probe.Request})
+	unanswered := []probe.OrderID{w.lastID - 1, w.lastID}
+	w.sync()
+	for ordered := w.now; w.now-ordered < probe.OrderLife; w.run(DefaultStep) {
+		w.sync()
+		unanswered = slices.DeleteFunc(unanswered, func(id probe.OrderID) bool {
+			return slices.ContainsFunc(w.results, func(r probe.Result) bool { return r.Order == id })
+		})
+		if got := slices.Sorted(slices.Values(w.lastRequest().Unanswered)); !slices.Equal(got, unanswered) {
+			t.Fatalf("after %v it names %v, want %v", w.now-ordered, got, unanswered)
+		}
+	}
+	if len(unanswered) > 0 {
+		t.Error("the traces never ended")
+	}
+}

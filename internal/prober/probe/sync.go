@@ -118,6 +118,8 @@ type SyncRequest struct {
 	Inherited []route.Addr `cbor:"57,keyasint,omitempty"`
 	// Withheld is how many of its probes a second it cannot send just now, because earlier ones wait in its host.
 	Withheld int `cbor:"70,keyasint,omitempty"`
+	// Unanswered lists the orders for requests that are queued or under way.
+	Unanswered []OrderID `cbor:"71,keyasint,omitempty"`
 }
 
 // About is what a prober says of itself, for operators to read.

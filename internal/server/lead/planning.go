@@ -56,7 +56,7 @@ func (l *Leader) StartPlanner(now Now, drawing *plan.Drawing) (started bool) {
 	cfg := l.cfg.Plan
 	cfg.Drawing, cfg.Lost = drawing, max(l.cfg.Lost, l.state.LostAt())
 	cfg.FirstOrder, l.nextOrder = l.nextOrder, l.nextOrder+1
-	l.planning = planning{decided: now.Mono, reported: now.Mono, requests: requests{next: map[route.VP]probe.OrderID{}}}
+	l.planning = planning{decided: now.Mono, reported: now.Mono, requests: newRequests()}
 	if l.cfg.Strategy != nil {
 		l.planning.Planner = l.cfg.Strategy.NewPlanner(cfg, l.state, now.Time)
 	} else {
@@ -141,10 +141,11 @@ func (l *Leader) Plan(now Now) (more bool) {
 	l.planning.yielded = 0
 	var hungry []*Prober
 	var tracing [][]route.Addr // taken before the results, so that no path is let go ahead of its trace's
+	var unanswered [][]probe.OrderID
 	l.tray.with(func() {
 		hungry, l.tray.hungry = l.tray.hungry, nil
 		for _, p := range hungry {
-			tracing = append(tracing, p.tracing)
+			tracing, unanswered = append(tracing, p.tracing), append(unanswered, p.unanswered)
 		}
 	})
 	l.observe(now.Time)
@@ -156,6 +157,7 @@ func (l *Leader) Plan(now Now) (more bool) {
 		l.tray.with(func() { w, inHand, p.inHand = *p.want, p.inHand, nil })
 		l.planning.Adopt(now.Time, w.vp, inHand)
 		l.planning.Inherit(w.vp, tracing[i])
+		l.askAgain(now.Time, w.vp, unanswered[i])
 		orders := l.planning.Orders(now.Time, w.vp, w.budget, w.backlog)
 		for i := range orders {
 			l.nextOrder = max(l.nextOrder, orders[i].ID+1)

@@ -55,6 +55,12 @@ type requests struct {
 	pruned route.Time
 	// next is above every order made so far. Each vantage point has numbers of its own.
 	next map[route.VP]probe.OrderID
+	// overdue holds the paths whose orders may have died. Their prober's next call will tell.
+	overdue map[route.VP][]route.Addr
+}
+
+func newRequests() requests {
+	return requests{byPath: map[requestedPath]*request{}, next: map[route.VP]probe.OrderID{}, overdue: map[route.VP][]route.Addr{}}
 }
 
 // Trace has a path traced, unless that is in hand or done. It is called until the trace has Ended: at first with no order,
@@ -76,15 +82,40 @@ func (l *Leader) trace(now route.Time, vp *shard.VantagePoint, d routeset.Dest, 
 	if r.latest.Since >= since {
 		return Progress{Since: since, Ended: r.latest.Ended, Unsent: r.latest.Unsent}
 	}
-	// An order dies if it waits too long at the prober.
+	// An order dies if it waits too long at the prober. One that began in time may run for much longer.
 	if now.Sub(r.asked) > probe.OrderLife || pressing && !r.pressing && len(r.orders) == 0 {
-		if r.asked, r.errand, r.pressing = now, errand, r.pressing || pressing; r.pressing {
-			l.planning.Request(now, vp, d)
-		} else {
-			l.planning.Refresh(now, vp, d)
+		r.errand, r.pressing = errand, r.pressing || pressing
+		if overdue := l.planning.requests.overdue; len(r.orders) == 0 {
+			l.askPlanner(now, vp, d, r)
+		} else if !slices.Contains(overdue[path.vp], path.dest) {
+			overdue[path.vp] = append(overdue[path.vp], path.dest)
 		}
 	}
 	return Progress{Since: since}
+}
+
+func (l *Leader) askPlanner(now route.Time, vp *shard.VantagePoint, d routeset.Dest, r *request) {
+	if r.asked = now; r.pressing {
+		l.planning.Request(now, vp, d)
+	} else {
+		l.planning.Refresh(now, vp, d)
+	}
+}
+
+// askAgain asks the planner for the overdue traces that a prober no longer has in hand. All its results must have been observed.
+func (l *Leader) askAgain(now route.Time, vp *shard.VantagePoint, unanswered []probe.OrderID) {
+	rs := &l.planning.requests
+	for _, dest := range rs.overdue[vp.Name] {
+		r := rs.byPath[requestedPath{vp.Name, dest}]
+		if r == nil || r.asked == 0 || now.Sub(r.asked) <= probe.OrderLife || now.Sub(r.polled) > probe.OrderLife {
+			continue // it has been answered or ordered since, or nobody waits
+		}
+		inHand := slices.ContainsFunc(r.orders, func(id probe.OrderID) bool { return slices.Contains(unanswered, id) })
+		if d, known := l.state.Table().DestOf(dest); known && !inHand {
+			l.askPlanner(now, vp, d, r)
+		}
+	}
+	delete(rs.overdue, vp.Name)
 }
 
 // Refresh is Trace for a caller who needs only a route that was measured after some time, and watches for that itself.
@@ -102,9 +133,6 @@ func (l *Leader) Refresh(now route.Time, vp *shard.VantagePoint, d routeset.Dest
 }
 
 func (rs *requests) of(now route.Time, p requestedPath) *request {
-	if rs.byPath == nil {
-		rs.byPath = map[requestedPath]*request{}
-	}
 	if now.Sub(rs.pruned) > requestsKept {
 		rs.pruned = now
 		maps.DeleteFunc(rs.byPath, func(_ requestedPath, r *request) bool { return now.Sub(r.polled) > requestsKept })

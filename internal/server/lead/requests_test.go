@@ -3,6 +3,7 @@ package lead
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"changewatch.dev/changewatch/internal/prober/lease"
 	"changewatch.dev/changewatch/internal/prober/probe"
@@ -33,12 +34,18 @@ func (c *tracing) whole() probe.Order {
 	return orders[0]
 }
 
+// resultOf returns the next batch, which has an order's trace.
+func (c *tracing) resultOf(id probe.OrderID) []probe.Batch {
+	c.seq++
+	at := c.now().Time
+	trace := &route.Trace{Route: route.Route{Hops: []route.Addr{host(0, 1), host(1, 0), host(2, 0), host(9, 0)}, Stop: route.Reached}, At: at}
+	return []probe.Batch{{Epoch: c.p.Epoch(), Seq: c.seq, Results: []probe.Result{{Order: id, Dest: host(9, 0), At: at, Trace: trace}}}}
+}
+
 // finish saves an order's trace, and returns its time.
 func (c *tracing) finish(id probe.OrderID) route.Time {
-	c.seq++
 	req, at := c.p.request(c.cluster), c.now().Time
-	trace := &route.Trace{Route: route.Route{Hops: []route.Addr{host(0, 1), host(1, 0), host(2, 0), host(9, 0)}, Stop: route.Reached}, At: at}
-	req.Batches = []probe.Batch{{Epoch: c.p.Epoch(), Seq: c.seq, Results: []probe.Result{{Order: id, Dest: host(9, 0), At: at, Trace: trace}}}}
+	req.Batches = c.resultOf(id)
 	c.p.accept(c.cluster, c.round(req)[0])
 	c.p.sync(c.cluster)
 	return at
@@ -175,6 +182,44 @@ func TestARequestThatWaitedLongForItsOrderIsNotOrderedTwice(t *testing.T) {
 	c.mono += probe.OrderLife
 	c.ask(since)
 	c.order()
+}
+
+func TestARequestIsNotOrderedAgainWhileItsOrderMayGiveAResult(t *testing.T) {
+	for fate, want := range map[string]int{"runs long": 0, "waits in the spool": 0, "runs long, and is lost": 1, "is lost": 1} {
+		for _, lasts := range []lease.Mono{probe.OrderLife + time.Second, 3 * probe.OrderLife} {
+			c := &tracing{cluster: newCluster(t), p: newCaller(1, "a")}
+			c.p.orders(c.cluster)
+			d, _ := c.state.Table().DestOf(host(9, 0))
+			undo, since, again := probe.Errand{Asker: probe.Undo, ID: 7, After: c.now().Time}, probe.OrderID(0), 0
+			poll := func() { since = c.leader.Refresh(c.now().Time, c.state.VP("vp"), d, since, undo).Since }
+			call := func(req *probe.SyncRequest) {
+				again += len(slices.DeleteFunc(c.p.accept(c.cluster, c.round(req)[0]).Orders, func(o probe.Order) bool { return !o.AnswersRequest() }))
+			}
+			poll()
+			first := c.order()
+			for ordered := c.mono; fate != "is lost" && c.mono-ordered < lasts; poll() {
+				req := c.p.request(c.cluster)
+				if req.More = fate == "waits in the spool"; !req.More {
+					req.Unanswered = []probe.OrderID{first}
+				}
+				call(req)
+			}
+			if again > 0 {
+				t.Errorf("the first trace %s for %v, and meanwhile %d more were ordered", fate, lasts, again)
+			}
+			if want == 0 {
+				req := c.p.request(c.cluster)
+				req.Batches = c.resultOf(first)
+				call(req)
+			}
+			for ended := c.mono; c.mono-ended < probe.OrderLife; poll() {
+				call(c.p.request(c.cluster))
+			}
+			if again != want {
+				t.Errorf("the first trace %s for %v, and in all %d more were ordered", fate, lasts, again)
+			}
+		}
+	}
 }
 
 func TestAnOperatorsTraceGoesBeforeThoseThatAlertsWant(t *testing.T) {

@@ -32,6 +32,8 @@ type Prober struct {
 	inherited inheritance
 	// tracing is the SyncRequest.Inherited of the latest call that left no result behind.
 	tracing []route.Addr
+	// unanswered is that call's SyncRequest.Unanswered, and the like orders that it has been given since. It is replaced and never modified.
+	unanswered []probe.OrderID
 	// call is the holder's latest. It takes orders only from the reply to that one.
 	call uint64
 	// want and inHand wait for the planner, and orders for a reply.
@@ -124,6 +126,11 @@ func (l *Leader) Deliver(r *Round, replies []probe.SyncReply) {
 	defer l.tray.Unlock()
 	for _, i := range r.takers {
 		p := l.tray.probers[r.calls[i].VP]
+		for k := range p.orders {
+			if o := &p.orders[k]; o.AnswersRequest() {
+				p.unanswered = append(slices.Clip(p.unanswered), o.ID)
+			}
+		}
 		// An exclusion may have come since they were made.
 		replies[i].Orders, p.orders = slices.DeleteFunc(append(p.orders, replies[i].Orders...), func(o probe.Order) bool { return l.tray.news.rules.Excludes(o.Dest) }), nil
 		for k := 0; k < len(replies[i].Orders) && l.tray.news.watchlist != nil; k++ {
@@ -218,7 +225,7 @@ func (l *Leader) reply(now Now, call *probe.SyncRequest, epoch probe.Epoch) (pro
 		p.inherited = inherit(now.Time, call.InHand)
 	}
 	if !call.More {
-		p.tracing = call.Inherited
+		p.tracing, p.unanswered = call.Inherited, call.Unanswered
 	}
 	r.WantInHand = !p.adopted
 	if !p.adopted || call.Epoch != epoch || policy.Paused || call.Problem != "" || call.More {
