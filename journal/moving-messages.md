@@ -121,7 +121,7 @@ Each new profile has every package compiled again, the standard library too. Tha
 | As it is now | 14; 109 | none | 1.3 | **4.1,** 3.6 | nothing |
 
 In the second run, two traces for one undo were ordered in one term, and the second while the first was in hand. The catalog's leader had just been cut off one way.
-**The cause was not found, and the third run does not show that it is gone.** By reading, `Leader.trace` asks again 6 s after an order, though one that began late may still be running. That is older than these changes, and nothing shows that it was what happened.
+The third run does not show that it had gone. [A cause that fits](bugs/request-ordered-again-in-hand.md), and is older than these changes, has since been shown by a test and fixed.
 
 ## Threads
 
