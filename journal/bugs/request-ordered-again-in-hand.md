@@ -16,3 +16,5 @@ A longer timer was not tried, since only the prober knows how long a trace takes
 `TestARequestIsNamedUntilItsResultIsSent` holds the prober to its part.
 
 **Cost.** One field in the prober's call, which is empty unless it has requests. Servers of 0.5.0 ignore it. A prober of 0.5.0 names none, and so can still be given a repeat of a trace that runs long.
+
+**With the fix,** one run of `faults.yaml` broke nothing. So did two of the three before it, so that proves little.
