@@ -1,7 +1,7 @@
 # Eight times full size, for 12 servers with --replicas 3 --shards 128, in 32 parts.
 # Kill the catalog's leader at 29 s, and start it 30 s later.
 name: eight-times
-seed: 7208
+seed: 7209
 duration: 175s
 
 network: {vantage_points: 3200}
