@@ -52,6 +52,10 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Roots, ripples and splits](roots.md)
 - [Whose path it is](attribution.md)
 - [Work in a planner's turn](work-in-a-turn.md)
+- [Listing candidates only when a probe is free](lazy-search.md)
+- [What the sites cost](site-cost.md)
+- [The planner's routine work waits for memory](waiting-for-memory.md)
+- [Black holes beside reroutes, and failures after repairs](holes-beside-reroutes.md)
 
 ## The model, which was built and not merged
 
@@ -152,6 +156,10 @@ Figures here are of the build that the entry names. [The manual](../README.md#th
 - [Why a busy server is slow, and the first whole 70 minutes](busy-servers.md)
 - [Full size on separate machines](scaling.md)
 - [Where the time goes, and what breaks first](where-the-time-goes.md)
+- [Half the cost for each probe](half-the-cost.md)
+- [What applying the log costs](applying.md)
+- [What a read costs](cost-of-reads.md)
+- [What it costs to move messages](moving-messages.md)
 - [Sizing runs up to release 0.1.0](sizing-runs.md)
 - [A failover on servers that have no cores to spare](busy-failover.md)
 - [Sizing runs since release 0.1.0](earlier-sizing.md)

@@ -8,7 +8,9 @@ The target is a billion paths on twelve servers of 8 cores and 32 GiB. One machi
 2. Once that part is cut, does `billion.yaml` hold, with one server killed during the event? If not, what is the largest size that does, and what limits it?
 3. Do the five promises hold at full size while machines lose power, pause, are cut off or are wiped during `bad-day.yaml`, by the record of an independent client? That needs three servers and four machines of load.
 
-## The answer
+## The first answer
+
+[A later one](#between-400-million-and-a-billion) has 600 and 800 million.
 
 **A billion paths load, and are probed, but cannot be read.** The largest size that works is 400 million, and that misses the target for reads by twelve times. No size between the two was run. Cores are the limit.
 
@@ -58,3 +60,37 @@ Reads that wait for over a minute are a fault of their own: an overloaded server
 
 1. At [800 million paths](twelve-servers/eight-times.yaml), where does a server's time go, and what of it would not be there on three servers? This is asked before the work on the cost of a probe, to aim it, and the run is stopped once the profiles are in.
 2. After that work, what is the largest size at which the link is reached, no read is refused and no promise breaks, with a server killed in the event?
+
+### Before
+
+`eec6226d` at 800 million, with seed 7208, no kill, and stopped at 90 s. Before the event a server took 5.2 cores: planning 1.4, HTTP and TLS 0.9, drawing atlases 0.8, reads 0.7 and applying 0.6. In the event it took 5.8, and was a tenth idle.
+The p99 of reads was 1 to 3 s when calm and up to 27 s in the event. The door had narrowed its lane to one read, [which is mended](bugs/door-refuses-cheap-pages.md).
+
+After 65 s the event had 19 million of its 22 million paths. **We took that for a lack of cores, and were wrong.** One part replayed in `eval` had the same trickle. Both ends of that seed's link are silent routers, and it is one of several equal ways, so many of its paths move by hash and need a probe each.
+The later runs therefore use the next seed, 7209, whose link answers at both ends. **So they show what the servers can carry, and not that every link is reached,** and their reach cannot be compared with this run's.
+
+### After
+
+`b5019e4e` with the patch of `f91b2aa5`, one run each. The catalog's leader was killed 4 s into the event, and started 30 s later. Ranges are over the servers, or the parts of `bench`.
+
+| | [600 million](twelve-servers/six-times.yaml) | [800 million](twelve-servers/eight-times.yaml) |
+|---|---|---|
+| A mean server's cores: calm; from 35 to 85 s; to 147 s | 3.1; 4.2; 5.3 | 3.8; 5.1; 5.1 |
+| Peak memory | 12.9 GiB | 15.9 GiB |
+| The link's paths | 18 million | 23 million |
+| It was reached | in all 24 parts: half by 22 s, 90% by 28, the last at 104 | in all 32 parts: half by 22 s, 90% by 26, the last at 38 |
+| Its undo | 13 to 16 s | **not in 124 s** |
+| Reads: typical; slowest 1% | 68 to 90 ms; 1.0 to 1.9 s | 150 to 190 ms; 2.5 to 5.0 s |
+| Reads refused | **0.17%.** In the part that we followed, all within 11 s of the kill | **0.5%.** In that part, all from 100 to 120 s |
+| Longest pause; longest wait for orders | 11 s; 15 s, at the kill | 25 s; 31 s, from 103 s |
+| Broken promises | none | none |
+| Wrong answers | 1 to 5 false events in a part, and 38 `false_changed` in all | the late closing, up to 3 false events in a part, and 48 `false_changed` |
+
+The host withheld up to a quarter of some servers in the first run, and a third of one in the second. The simulator replied late in two parts and in four, so strictly neither run counts.
+
+**So the link is now reached at 800 million, with no promise broken. But no size that was run meets the whole question,** since both refused some reads. Only the earlier run at 400 million refused none, and that did not reach its link. A billion was not run again.
+
+The faults of the larger run each have a note: [an event that outlasts its repair](bugs/huge-event-outlasts-repair.md), [a slow server that is next in line](bugs/slow-server-next-in-line.md) and [a list of events that times out](bugs/list-of-events-times-out.md).
+The refusals and the pause at the kill of the smaller run were not traced. In the 10 s around it, HTTP and TLS took twice their usual time.
+
+**Cores are still the limit.** In the larger run's event, most servers were under a quarter idle, with a sixth of their time in the kernel and the tunnel. HTTP and TLS took 1.1 cores, against 0.4 on three servers that have half the paths each.

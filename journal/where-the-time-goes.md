@@ -6,6 +6,8 @@ Their network is a tunnel that takes about a core of each, and machines of one r
 
 **In short:** events wait for the planner's choice of probes, and reads wait for cores. Neither waits for disks, the network or the hop cap.
 
+[The latest table](half-the-cost.md) is of a cheaper build.
+
 ## The same seed at `5c24710f`
 
 This is one more run of seed 67013, on other machines, with [all its figures](where-the-time-goes/seed-67013-again.txt). The host withheld 14% of one machine of load, whose simulator once replied 0.7 s late, so strictly the run does not count. The limits are those of the next section.
