@@ -56,8 +56,21 @@ The planner's rows come from runs on different machines, and include some of the
 
 ## What it did to reach
 
-`eval` at full size, to 240 s, on six seeds that no change was tuned on: 72201 to 72206.
+`eval` at full size, to 240 s, on six seeds that no change was tuned on: 72201 to 72206. The later builds also have [the fixes to black holes and repairs](holes-beside-reroutes.md).
 
+| | `eec6226d` | *After* | `75a46dbc`, where [a repair's proof goes first](bugs/proof-behind-the-looks.md) |
+|---|---|---|---|
+| Reached, of 5 | 5, 4, 3, 4, 4, 4 | 5, 4, 2, 4, 4, 4 | the same |
+| Runs with a wrong answer | 6 | 4 | 5 |
+| Repairs shown as events | 2 | 3 | **5** |
+| False events | 0 | **1** | **1** |
+| Repairs called unseen; late closings | 4; 2 | 0; 0 | 0; 1 |
+| `false_changed` | 6 | 2 | 2 |
+| Seconds of CPU, with the simulator's, on unlike machines | 19,300 | 12,300 | 10,400 |
+
+**So 23 of 30 against 24, and more repairs are shown as events.** On the seeds that the work had used, single changes had reached 27 and 30 of 30 against 26, and that gain did not carry over.
+On seed 72203 the link's event took in a de-peering of the same AS, which the earlier build kept apart. It does so without the patch for rehashed flows too. On 72204 that patch's run reached one event fewer, and had the false event. None of these was traced.
+The sites' own runs also had 13 paths falsely verified on seed 72101, where there had been none.
 
 ## What stands in the way
 
