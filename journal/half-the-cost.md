@@ -1,7 +1,7 @@
 # Half the cost for each probe
 
 The aim was to halve a server's time for a probe, from about 150 µs during events to 70 and from 60 when calm to 35, with a p99 of 50 ms for reads and 7 GiB of memory.
-**The calm figure was met, and the others were not:** 80 µs, 64 ms and 8.3 GiB. Reach did not improve. [The earlier tables](where-the-time-goes.md) explain the terms, and how the limits were counted.
+**The calm figure was met, and the others were not:** 80 µs, 64 ms and 8.3 GiB. Reach is about the same. [The earlier tables](where-the-time-goes.md) explain the terms, and how the limits were counted.
 
 ## Before and after
 
@@ -40,6 +40,25 @@ The limits are the ranges of two earlier seeds, and were not counted again. By t
 
 **The last were last** because they had more work. One vantage point has 35,000 of the hole's 49,000 paths, and one has 244,000 of the de-peering's. The peering has 200 paths at each, so three that are missed keep one under 99%.
 **Servers now wait more than they compute.** The one that leads the catalog and the pool, and six shards too, took 4.2 cores against 2.5 and 2.9.
+
+## Beside the release, on one machine
+
+`bad-day.yaml` by turns on one quiet machine of 32 AMD cores, with fresh seeds 72301 to 72303. These are the only runs here in which both builds had the same machine. No run broke a promise.
+
+| | Release 0.5.0 | `aac63406` | Aim |
+|---|---|---|---|
+| The busiest server's cores, over the run | 4.8, 5.2, 5.3 | 3.8, 3.9, 3.6 | 2.5 |
+| Reads: typical, ms | 17, 20, 16 | 6.9, 6.5, 6.1 | |
+| Their p99 | 137, 124, 130 | 66, 52, 48 | 50 |
+| Peak memory, GiB | 8.8, 9.4, 9.1 | 8.3, 8.2, 8.2 | 7 |
+| Longest wait for orders, s | 12.5, 6.5, 4.1 | 2.1, 2.0, 1.3 | |
+| Reached, of 5 | 4, 4, 3 | 5, 5, 3 | 13 in all |
+| The de-peering was reached after, s | 27, 32, 24 | **78, 13, 74** | |
+| The black hole was shown; reached | 15, 13, 15; 16, 29, 16 | 11, 12, 10; **87**, 23, 16 | |
+| Most probes a second at one router | 1,830, 3,692, 1,727 | **3,072, 3,847, 3,071** | no worse |
+| Wrong answers | none; a false event, a `false_unseen`, a `false_changed` and 2 `false_stays`; a `false_unseen` and a late closing | 4 `false_changed`; none; 1 `false_changed` | no worse |
+
+Three servers were not run again at twice the size.
 
 ## What each change gained
 
